@@ -77,12 +77,30 @@ A stripe waits for the next only if all of these hold:
 
 At first every stripe had 250 ms. On a machine with a load of 200 a stripe took 700 ms to fill, so 26 of 38 went alone, just when processors were short.
 
+| a master of 900 MB on 1,000 nodes | calls with slivers | calls to the ledger | CPU s: gateway; nodes; all | load |
+| --- | --- | --- | --- | --- |
+| before (a3d90465) | 38,000 | 40 | 6.2; 8.0; 15.0 | 360 |
+| batches to the ledger, and groups with 250 ms | 29,000 | 10, in 27 s | 6.7; 16.8; 22.5 | 190 |
+| groups with 1 s | 9,000 | 3.7 | 5.2; 6.9; 12.3 | 330 |
+| the same, with other changes of that day (fa02d9c3) | 8,000 | 4 | 4.7; 5.1; 9.8 | 60 |
+
+These are single runs of lightly optimised builds on a shared machine, so trust the calls. The same download cost 7.3 s in one run and 10.5 in the next.
+**The aim was 0.6 of the processor time, and these runs don't show it:** the best is 0.65, and against a busier baseline.
+
+**The floor.** A call costs about 0.2 ms and a megabyte 7 ms, by an independent fit, so with no calls at all the master would take 6.3 s. Groups of six would make 7,000 calls.
+Another 1,000 are the commit's audit, which is needed whenever the last stripe overtakes the group before it. Having it wait for that group would save those, for about 2%. That was not tried.
+
+**Not measured:** the ledger's own limit, which was [2,650 stripes a second](benchmarks-ledger.md). A part now takes one decision for two, and a master two or three for 38. But each stripe still has a row until its blob is committed,
+and the benchmark still sends one `Certify` for each. A row for each extent of an upload would be the next step.
+
 ## A volume that is away
 
 A stripe that waits for its quorum looks every 100 ms whether [its volume still gets new stripes](outages.md), and otherwise takes a new number in one that does.
 
 An upload's earlier stripes may lie in the volume that is away. The commit's check of them stays. If it fails for that reason, a request copies its own stripes, as it would after a closed extent.
 It first waits about as long as copying would take. In the simulator such an upload was certified 4.3 s after its last bytes, with a rack and a node still away.
+
+With a fifth of the packaged fleet cut off for 20 s, each of the four clients sent 601 MB of 600, and ended within 7 s of its link's own time. On 8a78b3d5 they had sent 685 to 1,083, and the single PUT had failed.
 
 **Left open.** A completion only waits, for 45 s, and then gets 503. To copy its parts' stripes, the ledger would have to know which part each copy stands for, or a part that is sent again meanwhile would go unnoticed.
 And once a change has given the volume new holders, it is no longer away, so its weak stripes fail the commit as they always have, until they are healed.
