@@ -70,8 +70,8 @@ fn save(cluster: &Cluster) -> Blob {
     blob
 }
 
-fn make_bucket(cluster: &Cluster, name: &str) {
-    shell(cluster, &format!("aws s3 mb s3://{name}"));
+fn put_sidecar(cluster: &Cluster, bucket: &str, key: &str) {
+    shell(cluster, &format!("aws s3 mb s3://{bucket}; aws s3 cp sidecar.xml s3://{bucket}/{key}"));
 }
 
 /// Those of the record of edits that a node has stored, decrypted.
@@ -101,8 +101,7 @@ fn no_disk_shows_a_sidecar_a_name_or_a_content_id() {
     let cluster = up(&db);
     let text = SIDECAR.repeat(60_000);
     fs::write(cluster.path("sidecar.xml"), &text).unwrap();
-    make_bucket(&cluster, "client-orchid");
-    cluster.operate("put sidecar.xml s3://client-orchid/project-nightjar.xml").ok();
+    put_sidecar(&cluster, "client-orchid", "project-nightjar.xml");
     cluster.operate("token create colourist-ada --role read").ok();
     let (kept, dropped) = (save(&cluster), save(&cluster));
     cluster.request(Method::DELETE, &dropped.path()).send().unwrap().error_for_status().unwrap();
@@ -135,8 +134,7 @@ fn all_is_rebuilt_with_no_ledger_after_two_new_secrets_all_new_nodes_and_the_rec
     let db = Scratch::sqlite();
     let cluster = up(&db);
     fs::write(cluster.path("sidecar.xml"), SIDECAR).unwrap();
-    make_bucket(&cluster, "vault");
-    cluster.operate("put sidecar.xml s3://vault/a.xml").ok();
+    put_sidecar(&cluster, "vault", "a.xml");
     let (mut blobs, first_event) = (vec![save(&cluster)], cluster.operate("events").ok());
     for name in ["second", "third"] {
         change_secret(&cluster, name);
