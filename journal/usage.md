@@ -31,7 +31,7 @@ At first only a loop walked, every 10 s, and a new cluster's quotas admitted any
 If hidden bytes count, deleting frees nothing for a week, and users would take the quota for broken. If they don't, a loop of overwrites fills the disks. So there are two limits: the quota without them, and twice the quota with them.
 An edit is refused only if it adds to a sum that would then be over. A part is judged as if the object that it will replace had gone, both before and after. With that credit only after, every part smaller than the old object would have passed for shrinking.
 
-Empty objects take rows, so each quota limits objects too. That closes [undo-table](bugs/undo-table.md) for whoever has a quota.
+Empty objects take rows, so each quota limits objects too. That bounds [undo-table](bugs/undo-table.md) for whoever has a quota.
 
 **A group's usage** could have been the sum of its members'. That reads 500 rows for an upload, counts an editor against both her projects, and moves her bytes when she moves. Instead an object is stamped with a group, as a Unix file is.
 The parts of `put --to` have no name until the end. To stamp them with the token's first group would refuse an upload to one project because another was full, so whatever has no name takes any group with room.

@@ -965,7 +965,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [undo-20](undo-20.md) | fixed | `undelete` removes the null version of a suspended bucket |
 | [undo-21](undo-21.md) | fixed | `undelete` acts on a key that changed after its line was printed |
 | [undo-22](undo-22.md) | fixed | a copy's retry named a source version that it didn't copy |
-| [undo-table](undo-table.md) | closed by a quota | a writer can grow the table of hidden versions without limit |
+| [undo-table](undo-table.md) | a limit | a writer can grow the table of hidden versions without limit |
 | [upgrade-table](upgrade-table.md) | fixed | `upgrade` missed a gateway that had just started |
 | [usage-1](usage-1.md) | fixed | a rollback leaves the copy of a busy bucket out of step for good |
 | [usage-2](usage-2.md) | fixed | tagging a key's versions costs the mirror their square |

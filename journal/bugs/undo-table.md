@@ -4,7 +4,7 @@
 
 **How it shows.** Each overwrite or deletion leaves a row for the grace period, even a put of the same empty file.
 
-No fix was built at first, for these reasons:
+No other fix was built, for these reasons:
 
 | fix | why not |
 | --- | --- |
@@ -19,7 +19,7 @@ It is also no new power. The table has at most two rows for each edit of the las
 
 `status` warns of a mass deletion, and the events name the token to revoke.
 
-**Closed by [quotas](../usage.md).** One on the bucket, the token or its group limits the hidden versions to twice its objects. A writer's undeletes end at four times, and deleting is never refused.
+**A [quota](../usage.md) bounds it.** One on the bucket, the token or its group limits the hidden versions to twice its objects. A writer's undeletes end at four times, and deleting is never refused.
 A writer with no quota can still grow the table, as it can fill the disks. Delete markers and events have no quota.
 
-**Test.** `under_a_quota_a_writers_repeats_leave_only_so_many_hidden_versions`.
+**Tests.** `a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version`, which is expected to fail, and `under_a_quota_a_writers_repeats_leave_only_so_many_hidden_versions`.

@@ -194,6 +194,18 @@ mod known_bugs {
     use super::*;
 
     #[test]
+    fn a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version() {
+        let cluster = Cluster::up(SMALL);
+        let repeat = "s3.create_bucket(Bucket='reels')
+for _ in range(21):
+    s3.put_object(Bucket='reels', Key='a')";
+        boto3(&cluster, repeat);
+        let hidden = cluster.request(Method::GET, "/v1/buckets/reels/hidden").send().unwrap();
+        let rows = hidden.json::<protocol::catalog::HiddenPage>().unwrap().versions.len();
+        expect_failure("undo-table", "a row for each", || assert!(rows < 20, "a row for each"));
+    }
+
+    #[test]
     fn a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes() {
         let (cluster, known) = (Cluster::up(SMALL), Blob::random(10));
         cluster.put(&known);
