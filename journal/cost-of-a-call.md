@@ -145,3 +145,6 @@ which is **27% less.** The gateway's stayed at 114 to 121.
 
 What is left is flat at both ends. In a release build the gateway spends 35% in the kernel, 12% in tokio, 8% allocating and 5% in our own framing, and no function of ours has 2%.
 A put makes a node about twelve system calls, four of them to check that its directory is in place, and two for the timer of an inline commit. All of a node's time in the kernel is a quarter.
+
+To fork in `fleet up` too, fork only each node's first start, so that a restart still runs an upgraded program, and at a new address. The forker must then stay as their parent,
+and they must end with it. A node's end shows as that of its log's pipe, and `Forker::wait` then has its code. Whether that gains anything with a few nodes to a core is unmeasured.
