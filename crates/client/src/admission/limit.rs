@@ -143,15 +143,15 @@ impl Limit {
         let is_cut = was_limited && delay > next.allowed();
         let unexcused = delay - next.excused;
 
-        let is_as_before = |it: &Cuts| (0.85..1.15).contains(&delay.div_duration_f64(it.delay));
+        // By then a round has only a dozen stripes, so its median is rough.
+        let is_as_before = |it: &Cuts| (0.75..1.33).contains(&delay.div_duration_f64(it.delay));
         let cuts = self.cuts.filter(is_as_before).unwrap_or(Cuts { delay, load, at_least: 0 });
         let at_least = if self.size == LEAST { cuts.at_least + 1 } else { 0 };
         next.cuts = is_cut.then_some(Cuts { at_least, ..cuts });
+        // They have cost throughput, and gained no time.
+        let were_in_vain = is_cut && load < (cuts.load * 3 / 4).min(next.usual_load_for(delay) / 2);
         next.target = match is_cut {
-            // The cuts have cost throughput, and gained no time.
-            true if load < (cuts.load * 3 / 4).min(next.usual_load_for(delay) / 2) => {
-                (unexcused + TARGET).min(SLOWEST_TARGET)
-            }
+            true if were_in_vain => (unexcused + TARGET).min(SLOWEST_TARGET),
             true if at_least >= ROUNDS_AT_LEAST => {
                 unexcused.mul_f64(1.5).clamp(TARGET, LONGEST_TARGET)
             }
@@ -160,7 +160,8 @@ impl Limit {
             false => self.target.min(unexcused.mul_f64(1.5).max(TARGET)),
         };
 
-        next.size = next.size_after(round, share);
+        let restored = if were_in_vain { next.usual_load_for(next.allowed()) } else { 0 };
+        next.size = next.size_after(round, share).max(restored);
         let queueing_from = next.allowed() - next.target.min(LONGEST_TARGET) / 2;
         let is_queueing = was_limited && delay.min(last_delay) > queueing_from;
         next.late_rounds = if is_queueing { self.late_rounds.saturating_add(1) } else { 0 };

@@ -178,11 +178,10 @@ async fn a_wait_for_slow_nodes_costs_no_more_than_that_wait() {
     }
 }
 
-/// It takes cuts to find that out, and `Retry-After` is random, so 0.75 to 0.95 of the load is saved.
 #[tokio::test(start_paused = true)]
 async fn a_cluster_whose_nodes_all_turn_slow_is_not_starved() {
     let outcome = play(Scenario { answered: |at| at + 3.0, is_tail: false, ..WELL }, 0).await;
-    assert!(outcome.saved_a_second(FAULT) > 0.5 * PEAK, "{}", outcome.saved_a_second(FAULT));
+    assert!(outcome.saved_a_second(FAULT) > 0.85 * PEAK, "{}", outcome.saved_a_second(FAULT));
 }
 
 /// The clients that wait at the door would each be let in just before they hang up.
