@@ -31,7 +31,7 @@ One seed each, in the model. The least p99 that is possible is 1.4 times the wai
 | 3 s | 38; 16,600; 18 | 4.3; 0; 62 |
 | 4 s | 39; 19,472; 10 | 6.9; 0; 61 |
 | 5 s | 39; 19,382; 7 | **44; 4,029; 35** |
-| all nodes take 3 s | 38; 16,600; 18 | **27; 2,600;** 59 |
+| all nodes take 3 s | 38; 16,600; 18 | **about 20;** not counted; 60 |
 | a stall of 9 s, and tries of 5 s | 39; 25,518; 10 | 14; 277; 64 |
 | a flood of four times the capacity: the queue at the nodes, s; saved a second | 1.4; 102 | 1.4; 102 |
 | the capacity falls to half of the load, with tries of 5 s: saved a second | 32 | **21 to 29** |
