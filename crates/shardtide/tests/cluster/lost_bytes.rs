@@ -240,6 +240,9 @@ fn outlast(cluster: &Cluster, holders: &[String], loss: impl FnOnce()) {
     editor.write_all(early).unwrap();
     let have_it = || holders.iter().zip(&before).all(|(name, &before)| written(name) > before);
     eventually("the first stripe is saved", have_it);
+    let count =
+        "sqlite3 -cmd '.timeout 60000' cluster/ledger/ledger.db 'SELECT count(*) FROM stripes'";
+    eventually("and certified", || shell(cluster, count).trim() != "0");
 
     loss();
     editor.write_all(late).unwrap();
