@@ -210,3 +210,26 @@ An independent reading of the first three found the judge's rule too wide, since
 It also held that an expected failure is no answer to a fault test, which is true: the bug is owed a fix.
 
 The two histories that the old rule had failed then broke the tightened judge in another place: it took a passed completion for one that ends its rival's name. It may now do either, where `may_be_passed` holds. Nobody else has read that change.
+
+## After a3d90465
+
+These come from **reading** each diff, by somebody who wrote none of them. No test was run for it, so the remedies are untried.
+
+| change | was the old test wrong? | is the new one as strict? | what would make it so |
+| --- | --- | --- | --- |
+| da38b432: `a_cluster_whose_nodes_all_turn_slow_is_not_starved` asks for 0.5 of the load, and not 0.85 | Its `Retry-After` is random, so it could fail by chance | **Looser.** A fault test's limit fell in the commit that changed the controller, and to far below the 0.75 to 0.95 that its comment reports | Seed that draw and keep 0.85, or judge the mean of several runs |
+| 8d94102b: read-flood's expected failure is an ordinary test | No | Its bar is higher, at 28 s of capacity for 14. But the stand-in for the download was rewritten with the fix, so it can't notice if `download.rs` goes back. The script on the real program is `fixed`, which CI leaves out | Guard that script |
+| de19da3c: no simulated standby is promoted once all its first volume's holders are gone | Yes. The manual asks for `--nodes` then | **Narrower,** by exactly that case. That failover now loses nothing, and nothing checks that the old standby would refuse to serve | Promote it, and have the simulated operator give `--nodes` |
+| c6aac092: no disk is rolled back to a copy from before a rebuild, if its node was ever wiped or rolled back | Yes, for copies of an earlier disk | **Narrower** than it need be: copies of the disk that was scanned go too | Drop only the copies from before the last such fault |
+| 21d3d72d: drawn scenarios have `read-leases always` | No | Stricter for leases. **Narrower** for nine holders or more with no lease, which is the default under 64 and is never drawn now | Draw the setting |
+| e9639efe: undo-table's expected failure became a test with a quota | No | **Looser.** With no quota, which is the default, the table still grows, and no test shows that | Keep the expected failure beside the new test |
+| 0b8719c1: tokens are compared without `last_used`; new roles in `privileges.py`; the snapshot's test draws rights too | They follow the product | As strict. The old roles keep their rows, and each old kind of edit is still drawn | |
+| f006ec54: the test of the stagger went with its file | It follows the product | Stricter on evenness, by quarters. Its cases of ten holders and of a near deadline now rest on the table in `pacing/speed.rs`, which was not compared | |
+| f006ec54, 0b243919 and `lossy-failovers`: three expected failures are ordinary tests | No | Stricter, with the same seeds and limits. But see de19da3c | |
+| 79f4f111: the release before a stale copy's hold is attested | It follows the product | As strict. A new test has the scan ask for consent in the opposite case | |
+| 830b6fd5: `--delete-after 1h` in a test of two ledgers | Yes, if its cause is right. That was found by reading | As strict for its subject, which is the catalog | |
+| 9fc44733: `the_last_row_says_which_copy_of_a_blob_stands` awaits every sliver | Yes | As strict. The same commit has another new test catch up with its coordinator stopped | |
+| 1e4d3e1a: the wait with nothing to spare is 120 s, for 30 | It follows the product | As exact. The product now waits longer at a margin of −f, on purpose | |
+| 7f042bd5: the outages' judge counts nodes with no slice, and not those that aren't active | It is closer to its label | As strict | |
+| 24dcf884: two tests change the secret in steps, and one gives a coordinator both clusters' secrets | They follow the product | As strict for their subjects. To swap the secret in one step is now refused, on purpose | |
+| 24dcf884: tests decrypt the record, or fetch slivers, to find what they used to search for | They follow the product | As strict. `rot` now damages every sliver of its stripe. `rot_everywhere` goes by what looks random, and so may also hit encrypted rows | |
