@@ -33,9 +33,11 @@ If the last bytes come after the outage, the answer is 503. A coordinator that w
 
 In the two storms with five detours, ten reads got 503 for too few slivers, and worked later. A detour's nodes have more shards each, which may be why. They were not traced.
 
+`shardtide drill` passed with seeds 7, 8 and 9 on b244f214: 18,104 operations and 99 faults. Seed 10 was stopped for lack of time.
+
 The check of the promises ran eight scenarios, with restores, failovers, two ledgers, scopes and the mirror, before detours were in use. Four passed. In the other four, the evidence that it printed was of rules that the product has since changed:
 a promoted standby now catches up by itself, a completion may be refused for a later upload, and there is an event `earlier_put`.
 
 ## Not tried
 
-`shardtide drill`, the packaged failover, the mirror and locks with a detour, a clock that stands still, and groups of stripes at full size.
+The packaged failover, the mirror and locks with a detour, a clock that stands still, and groups of stripes at full size.
