@@ -52,6 +52,7 @@ The gateway's patience was not enough, since the clients have their own:
 A lease's mark needs the ledger too. It is now stored before a long body, and a new lease no longer holds up the tickets of an old one.
 
 A short body with no name, which came within a second, still gets 503 after 15 s. The gateway can't tell whether it came before the outage without one more call.
+If the ledger is back by then, it gets another 15 s. A failover on a busy machine, and then Patroni's choice of a standby, had together outlasted the first in a run of `the_primary_is_killed`.
 
 | MB sent, of 600 | `put` | AWS CLI | rclone | one PUT |
 | --- | --- | --- | --- | --- |
@@ -99,6 +100,8 @@ A stripe that waits for its quorum looks every 100 ms whether [its volume still 
 
 An upload's earlier stripes may lie in the volume that is away. The commit's check of them stays. If it fails for that reason, a request copies its own stripes, as it would after a closed extent.
 It first waits about as long as copying would take. In the simulator such an upload was certified 4.3 s after its last bytes, with a rack and a node still away.
+
+At first that check went by the ledger's margin alone, which [confirmed weak uploads](bugs/weak-detour.md).
 
 With a fifth of the packaged fleet cut off for 20 s, each of the four clients sent 601 MB of 600, and ended within 7 s of its link's own time. On 8a78b3d5 they had sent 685 to 1,083, and the single PUT had failed.
 

@@ -4,7 +4,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{ClusterVersion, CommitNumber, NodeId, Volume, to_coordinator::OpenDetour};
+use protocol::{
+    ClusterVersion, CommitNumber, NodeId, Volume, fleet::Fleet, to_coordinator::OpenDetour,
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -50,6 +52,15 @@ impl Client {
         Ok(match &last.insert(chosen).volumes {
             none if none.is_empty() => view.fleet.volumes_to_write(|_| false).into(),
             some => some.clone(),
+        })
+    }
+
+    /// Whether this client can't reach over f of its shards. The ledger finds that out only after `dead-after`.
+    pub(crate) fn is_away(&self, fleet: &Fleet, volume: Volume) -> bool {
+        self.volumes_to_write().ok();
+        self.volume_choice.last.lock().as_ref().is_some_and(|Chosen { away, .. }| {
+            let shards = fleet.assignments(volume).iter().filter(|it| away.contains(&it.holder));
+            shards.count() > fleet.code.tolerance()
         })
     }
 

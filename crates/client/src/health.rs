@@ -138,7 +138,8 @@ impl Client {
 
     /// Fails in an emergency, if the blob would not outlast the loss of f more shards.
     pub(crate) async fn check_is_safe(&self, id: ContentId) -> Result<()> {
-        if self.is_emergency()? {
+        let fleet = self.view()?.fleet;
+        if self.is_emergency()? || fleet.volumes().any(|it| self.is_away(&fleet, it)) {
             let stripes = self.current_stripes(id).await?;
             if !self.unsafe_among(&stripes, Age::Stored, Silent::HasNothing).await?.is_empty() {
                 let why =

@@ -44,22 +44,28 @@ impl Patience {
     }
 
     pub fn begin(self) -> Wait {
-        Wait { until: Instant::now() + self.0, tried: Instant::now() }
+        Wait { until: Instant::now() + self.0, tried: Instant::now(), is_overtime: false }
     }
 }
 
 pub struct Wait {
     until: Instant,
     tried: Instant,
+    is_overtime: bool,
 }
 
 impl Wait {
     /// Whether to try again after this failure. The session's renewals tell an outage from a refusal.
     pub async fn goes_on(&mut self, client: &Client, failure: Option<&Error>) -> bool {
-        if !failure.is_some_and(may_pass) || Instant::now() >= self.until {
+        if !failure.is_some_and(may_pass) {
             return false;
         }
         let session = &client.session;
+        if Instant::now() >= self.until {
+            // A ledger that has only just come back may need some seconds more to choose its standby.
+            let has_returned = session.was_away_since(self.tried) && !session.is_away();
+            return has_returned && !std::mem::replace(&mut self.is_overtime, true);
+        }
         let was_away = session.was_away_since(self.tried)
             || failure.map(Error::cause) == Some(Cause::Coordinator)
                 && timeout(SILENT_AFTER, session.next_renewal()).await.is_err();

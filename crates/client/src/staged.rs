@@ -171,16 +171,23 @@ impl Staged {
     /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.
     async fn check_stripes(&self, stripes: &[StripeId], reports: &Reports) -> Result<()> {
         let (client, earlier) = (&self.client, &stripes[..stripes.len() - 1]);
+        // The last stripe's quorum speaks for its own volume. It may have gone round the others'.
+        let is_away = |fleet: &Fleet, volume| {
+            volume != self.quorum.stripe.id.volume && client.is_away(fleet, volume)
+        };
         // Nearly every upload passes here, so silence is judged by the margin, and not by doubt,
         // which any change raises.
-        let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
+        let is_suspect = |fleet: &Fleet, volume| fleet.margin() < 0 || is_away(fleet, volume);
         let found_in = reports.have_just_found(earlier).then_some(self.quorum.stripe.id.volume);
         let unseen =
             Vec::from_iter(earlier.iter().copied().filter(|id| Some(id.volume) != found_in));
-        let (_, lost) = client.lost_or_suspect(&unseen, Age::Fresh, is_suspect).await?;
+        let (fleet, lost) = client.lost_or_suspect(&unseen, Age::Fresh, is_suspect).await?;
+        let volumes = BTreeSet::from_iter(earlier.iter().map(|it| it.volume));
+        let must_be_safe =
+            client.is_emergency()? || volumes.into_iter().any(|it| is_away(&fleet, it));
         let why = if !lost.stripes.is_empty() {
             "some of the upload was lost after it had been saved"
-        } else if client.is_emergency()? && !self.is_safe(stripes).await? {
+        } else if must_be_safe && !self.is_safe(stripes).await? {
             TOO_WEAK
         } else {
             return Ok(());

@@ -50,11 +50,15 @@ enum Passing {
     AllButAcks,
     /// And renewals say that the gateway has finished with its leases.
     NorLeases,
+    AllButCommits,
 }
 
 async fn pass<C: Call>(line: Arc<Line>, call: C) -> Result<C::Reply, RpcError> {
     if *line.state.borrow() == Passing::Nothing {
         return Err(RpcError::unavailable("the ledger is unreachable"));
+    }
+    if *line.state.borrow() == Passing::AllButCommits && C::KIND == Idempotent::<CommitBlob>::KIND {
+        return Err(RpcError::unavailable("no standby has been chosen"));
     }
     if C::KIND == CertifyMany::KIND {
         line.state.subscribe().wait_for(|&it| it == Passing::All).await.unwrap();
@@ -188,6 +192,21 @@ async fn a_body_flows_through_an_outage_and_its_answer_waits_but_a_new_one_is_re
     rig.pass(Passing::All);
     rig.assert_reads(&commit.await.unwrap().unwrap().0, STRIPES).await;
     assert_eq!(rig.client.stripes_read_back(), 0);
+}
+
+/// Together they outlast the 15 s of one call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_short_upload_waits_for_a_failover_and_then_for_the_choice_of_a_standby() {
+    let rig = Rig::start(Duration::ZERO, 1 << 28).await;
+    let mut upload = rig.client.upload().await.unwrap();
+    rig.pass(Passing::Nothing);
+    upload.write(vec![2; 1000].into()).await.unwrap();
+    let commit = tokio::spawn(upload.stage(None).await.unwrap().hold("editor".into()));
+    sleep(Duration::from_secs(5)).await;
+    rig.pass(Passing::AllButCommits);
+    sleep(Duration::from_secs(17)).await;
+    rig.pass(Passing::All);
+    assert_eq!(commit.await.unwrap().unwrap().0.size, 1000);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
