@@ -5,7 +5,7 @@ The scripts are in [a patch](patches/attacks-on-the-upload-path.patch), which ap
 
 ## Found
 
-Both give a certificate for a blob that can't be read. Both take over f failed shards, where a3d90465 answered 503. They were seen on b244f214, and **no fix was tried by this test.**
+Both give a certificate for a blob that can't be read. Both take over f failed shards, where a3d90465 answered 503. They were seen on b244f214, and **no fix was tried by this test.** Both have since been fixed: [weak-detour](bugs/weak-detour.md) and [waited-commit](bugs/waited-commit.md).
 
 **An upload is confirmed before its dead nodes are counted.** The holders of 2f shards die just before its last bytes. The last stripe takes a detour, and the 201 comes within 3 s, with no stripe copied.
 So the blob is on n − 2f shards. If f others had missed its first stripes, it is unreadable when it is confirmed: 8 slivers, of the 12 that it takes.

@@ -136,6 +136,15 @@ impl Client {
         self.verdict_on(&old).await
     }
 
+    /// For a blob that has just been committed, by an upload whose own check is old.
+    pub(crate) async fn check_has_survived(&self, id: ContentId) -> Result<()> {
+        if let Duplicate::Lost(_) = self.verdict_on(&self.current_stripes(id).await?).await? {
+            let why = "some of the upload was lost while it waited for the ledger; send it again";
+            return Err(Error::unavailable(Cause::Nodes, why));
+        }
+        self.check_is_safe(id).await
+    }
+
     /// Fails in an emergency, if the blob would not outlast the loss of f more shards.
     pub(crate) async fn check_is_safe(&self, id: ContentId) -> Result<()> {
         let fleet = self.view()?.fleet;

@@ -11,9 +11,9 @@ use protocol::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER, audit::Age, deliver::Delivery,
-    health::Silent, last_stripe::Reports, order::ConflictRetries, outage::Patience, saving::Saving,
-    session::Claim,
+    Client, Error, LEDGER_TIMEOUT, REFRESH_WITHIN, Result, SILENT_AFTER, audit::Age,
+    deliver::Delivery, health::Silent, last_stripe::Reports, order::ConflictRetries,
+    outage::Patience, saving::Saving, session::Claim,
 };
 
 /// How long a commit waits for a volume that is away, if it can't copy its stripes from there. That is
@@ -121,6 +121,13 @@ impl Staged {
                     let outcome = slot.await_marks(patience.wait(client, confirm)).await;
                     slot.done();
                     multipart.into_iter().for_each(|id| client.session.end_multipart(id));
+                    // The nodes were asked before the wait, and the ledger may have heard nothing since.
+                    let has_waited =
+                        client.session.was_away_since(began) || began.elapsed() > LEDGER_TIMEOUT;
+                    if outcome.is_ok() && has_waited {
+                        slot.release();
+                        patience.wait(client, || client.check_has_survived(id)).await?;
+                    }
                     return outcome;
                 }
             }

@@ -94,6 +94,7 @@ impl Rig {
                 pass(line, renew)
             })
             .call(pass::<GetStamp>)
+            .call(pass::<protocol::to_coordinator::Lookup>)
             .call(pass::<CertifyMany>)
             .call(pass::<PeekMultipart>)
             .call(pass::<Idempotent<AddPart>>)
@@ -192,6 +193,26 @@ async fn a_body_flows_through_an_outage_and_its_answer_waits_but_a_new_one_is_re
     rig.pass(Passing::All);
     rig.assert_reads(&commit.await.unwrap().unwrap().0, STRIPES).await;
     assert_eq!(rig.client.stripes_read_back(), 0);
+}
+
+/// No node joins again, so the acknowledgements still count.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_upload_that_is_lost_while_its_commit_waits_gets_no_certificate() {
+    let rig = Rig::start(FOREVER, 1 << 28).await;
+    let mut upload = rig.client.upload().await.unwrap();
+    rig.pass(Passing::Nothing);
+    upload.write(bytes(2).into()).await.unwrap();
+    let commit = tokio::spawn(upload.stage(None).await.unwrap().hold("editor".into()));
+    until(|| rig.client.is_ledger_away()).await;
+    sleep(Duration::from_secs(1)).await;
+    for store in rig.fleet.nodes.iter().map(|it| &it.store) {
+        for slice in store.slices() {
+            store.remove(slice, store.held(slice, protocol::Axis::Primary)).await.unwrap();
+        }
+    }
+    rig.pass(Passing::All);
+    let why = commit.await.unwrap().unwrap_err();
+    assert!(why.to_string().contains("was lost"), "{why}");
 }
 
 /// Together they outlast the 15 s of one call.
