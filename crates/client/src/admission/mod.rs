@@ -207,6 +207,18 @@ impl Account {
         Error::unavailable(Cause::Overload, why)
     }
 
+    /// For a stripe's wait for memory before it asks for its turn. The door would not see that line otherwise.
+    pub async fn await_memory<T>(&self, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        if let Some(done) = futures::FutureExt::now_or_never(tokio::task::unconstrained(&mut wait))
+        {
+            return done;
+        }
+        self.queue().begin_wait_for_memory(self.token);
+        defer! { self.queue().end_wait_for_memory(self.token) }
+        wait.await
+    }
+
     /// For work that can be done without.
     pub fn try_slot(&self, cost: usize) -> Option<Slot> {
         let started = self.queue().try_start(self.token, cost)?;

@@ -189,6 +189,17 @@ impl Queue {
         }
     }
 
+    /// Work that has no turn yet is waiting for memory.
+    pub fn begin_wait_for_memory(&mut self, token: Token) {
+        self.awaiting_memory += 1;
+        self.add_backlog(token, FIXED_COST, false);
+    }
+
+    pub fn end_wait_for_memory(&mut self, token: Token) {
+        self.awaiting_memory -= 1;
+        self.remove_backlog(token, FIXED_COST, false);
+    }
+
     pub fn note_lost_client(&mut self) {
         self.lost_a_client = Some(Instant::now());
     }
