@@ -51,6 +51,9 @@ We wanted a rule that needs no word of where the wait was. Each of three was foo
 | The same with that bound, but whatever the middle node's delay | 4.3 s | The simulator's flood lost 0.68. Rounds of marks wait in the nodes' queue, and were taken for the ledger |
 | The same, with an excuse that may grow in a flood, and a test by cuts that needs only three quarters of the usual rate | 4.3 s | A flood's queue at the slower nodes was 5.3 s, and in the simulator two changes of three missed their bound. It did halve the p99 when all nodes were slow |
 
+Two more were found by tests. At its least limit a round has a dozen stripes, so a window of 15% for "the delay is as before" kept one gateway of four starved: it is now a third, and 300 runs saved 57 or more.
+And stripes that waited for room for their acknowledgements were in no backlog, so a small gateway refused nobody (`the_excess_gets_503_and_the_rest_is_served`). **Every wait before a slot must be counted.**
+
 ## Left
 
 - A wait of 5 s or more still starves the cluster in part, and so does one of 3 s at all nodes if clients give a try only 5.
