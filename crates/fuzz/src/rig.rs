@@ -101,13 +101,17 @@ impl Rig {
     /// Makes the call that these bytes spell, if they do: a role, a kind and a head.
     /// Panics if any server has, and gives the reply's head if one came in time.
     pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
+        self.offer_within(input, ANSWER_WITHIN)
+    }
+
+    pub fn offer_within(&self, input: &[u8], time: Duration) -> Option<Vec<u8>> {
         let [role, low, high, head @ ..] = input else { return None };
         let kind = u16::from_le_bytes([*low, *high]);
         let head = &with_its_own_key(kind, head);
         macro_rules! dispatch {
             ($($to:ident: $($call:ty),*;)*) => {$($(
                 if (*role, kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {
-                    return self.offer_as::<$call>(&self.$to, head);
+                    return self.offer_as::<$call>(&self.$to, head, time);
                 }
             )*)*};
         }
@@ -117,10 +121,10 @@ impl Rig {
         None
     }
 
-    fn offer_as<C: Call>(&self, to: &Peer, head: &[u8]) -> Option<Vec<u8>> {
+    fn offer_as<C: Call>(&self, to: &Peer, head: &[u8], time: Duration) -> Option<Vec<u8>> {
         let call: C = head::decode(head).ok()?;
         let body = vec![self.body(&call).into()];
-        let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body)).await };
+        let exchange = async { timeout(time, to.exchange(&call, body)).await };
         let answer = self.runtime.block_on(exchange);
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
         let reply = answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from);
