@@ -87,6 +87,8 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 | 4d50439f | a load of up to 390, from other work | stopped after 36 min, with about a third run | the space test; two of `deleting_never_loses…`, whose blobs now go later; the handoff storm's draw; a schema that the client generator couldn't take |
 | d172b4e6, from a fresh clone | beside builds, at 39% pressure | 27 min 45 s, with 5 for the build | 10 of 2,987, below |
 | 640ac6e4, in a clone whose dependencies were built | quiet, but for its first minutes | 23 min 30 s, with 2 for the build | none of 2,996 |
+| a3d90465, from a fresh clone | quiet | 25 min | 1 of 2,996: a catch-up needed a node that `status` had called retired. **The product;** 8b6c61c5 mends it |
+| b244f214, with six redesigns | beside builds and a second run, at 53% pressure | 35 min | 12 of 3,178. Three were the product's: two of admission, and a short upload in a slow failover. Two were pins, and five were tests that raced or misspelt. Two scripts mount over `/srv`, where the clone was |
 
 | failure | cause |
 | --- | --- |
