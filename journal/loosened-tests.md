@@ -235,3 +235,12 @@ These come from **reading** each diff, by somebody who wrote none of them. No te
 | 24dcf884: tests decrypt the record, or fetch slivers, to find what they used to search for | They follow the product | As strict. `rot` now damages every sliver of its stripe. `rot_everywhere` goes by what looks random, and so may also hit encrypted rows | |
 
 **Since mended:** de8b4b36 asks for 0.85 again, and bb0f03c3 brings back undo-table's expected failure.
+
+Another reader took four later changes, also by reading alone.
+
+| change | verdict | since |
+| --- | --- | --- |
+| 67d4068c: tests that count rows wait for the first change to end | The old tests were wrong. As strict | |
+| c67b9ab6: a test of a loss waits until its first stripe is certified | The old test was wrong. As strict for a certified stripe | **Still missing:** too many holders of an uncertified stripe are wiped and rejoin, also in a held change |
+| 57fa626b: a slow copy waits until refusals end | **Not approved. The old test was right,** and showed [a bug](bugs/fresh-copy.md) | The bug is listed, and not fixed. As the reader asked, only the case with a restart waits, briefly, and only on a 503 |
+| the fuzzer's sound calls get 5 s | The old test was wrong, since small decodes now wait for ticks. But mutated decodes were abandoned too soon | All calls that wait for ticks get 1 s, the others 50 ms as before, and the loop is bounded |

@@ -18,7 +18,7 @@ use protocol::{
     fleet::Settings,
     to_coordinator::{Advance, Attest, CheckMarks, GetStatus, Heartbeat, Join, Renew, Vouched},
     to_node::{Put, StoreMark},
-    to_survivor::AddUp,
+    to_survivor::{AddUp, Decode, DecodeChecksums},
 };
 use tempfile::TempDir;
 use tokio::{
@@ -33,6 +33,8 @@ use crate::{each_call, seeds};
 
 /// Some calls wait by design. They are left to go on, and a later check counts their panics.
 const ANSWER_WITHIN: Duration = Duration::from_millis(50);
+/// These wait for their node's ticks before they do their work.
+const IN_STEP: [u16; 3] = [AddUp::KIND, Decode::KIND, DecodeChecksums::KIND];
 
 /// Servers catch their handlers' panics, so only a hook sees them all.
 static PANICS: AtomicUsize = AtomicUsize::new(0);
@@ -101,13 +103,11 @@ impl Rig {
     /// Makes the call that these bytes spell, if they do: a role, a kind and a head.
     /// Panics if any server has, and gives the reply's head if one came in time.
     pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
-        self.offer_within(input, ANSWER_WITHIN)
-    }
-
-    pub fn offer_within(&self, input: &[u8], time: Duration) -> Option<Vec<u8>> {
         let [role, low, high, head @ ..] = input else { return None };
         let kind = u16::from_le_bytes([*low, *high]);
         let head = &with_its_own_key(kind, head);
+        let is_in_step = *role != b'c' && IN_STEP.contains(&kind);
+        let time = if is_in_step { Duration::from_secs(1) } else { ANSWER_WITHIN };
         macro_rules! dispatch {
             ($($to:ident: $($call:ty),*;)*) => {$($(
                 if (*role, kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {

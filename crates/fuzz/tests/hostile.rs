@@ -1,6 +1,6 @@
 //! Mutated and extreme input panics nobody, and takes bounded memory.
 
-use std::{alloc::System, time::Duration};
+use std::alloc::System;
 
 use cap::Cap;
 use fuzz::Rig;
@@ -64,8 +64,8 @@ fn no_call_panics_a_server_of_the_grid() {
 fn try_calls(rig: Rig) {
     let calls = rig.calls();
     for call in &calls {
-        // Each is safe to repeat. A small decode waits for its node's ticks.
-        while rig.offer_within(call, Duration::from_secs(5)).is_none() {}
+        // Each is safe to repeat.
+        assert!((0..1000).any(|_| rig.offer(call).is_some()), "{call:?} is never answered");
     }
     assert_eq!(rig.call(&rig.coordinator, &GetStatus).unwrap().blobs, 1, "the seeds are sound");
     // Volumes, shards and epochs that don't exist are one byte away from those that do.
