@@ -11,6 +11,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [tests/regression](../../tests/regression) that is expected to show it** | | |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
+| [quota-1](quota-1.md) | open | A quota refuses a vendor's rerun of a saved put | `scripts/repros quota-1` | |
+| [quota-2](quota-2.md) | open | A quota refuses a new cut that fits, and keeps its parts | `scripts/repros quota-2` | |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | | | **Open, with a test that is expected to fail** | | |
