@@ -58,7 +58,8 @@ impl Lane {
             Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
             Idempotent::<RevokeToken>::KIND
             | Idempotent::<EditToken>::KIND
-            | Idempotent::<SetGroup>::KIND => Lane::Revocations,
+            | Idempotent::<SetGroup>::KIND
+            | Idempotent::<protocol::sign_on::SetIssuer>::KIND => Lane::Revocations,
             Certify::KIND
             | CertifyMany::KIND
             | Idempotent::<AddPart>::KIND

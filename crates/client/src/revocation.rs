@@ -139,6 +139,10 @@ impl Client {
         if let Some(request) = RequestContext::current() {
             request.set_token(token);
             request.set_token_name(&grant.name);
+            grant
+                .expires
+                .filter(|_| grant.person.is_some())
+                .inspect(|&it| request.set_session_end(it));
         }
         self.check_rights_are_known(token)?;
         self.token_uses.note(token);
@@ -180,12 +184,12 @@ impl Client {
 
     fn time_left_of(&self, token: TokenHash) -> Option<Duration> {
         let expires = self.view.borrow().as_ref()?.access.expiry_of(token);
-        self.time_left(expires)
+        self.time_left(expires.or_else(|| RequestContext::current()?.session_end()))
     }
 
     /// Ends once this token has expired, or the view no longer has it.
     pub fn revocation_of(&self, token: TokenHash) -> impl Future<Output = ()> + use<> {
-        self.end_of(token, |_| true)
+        self.end_of(token, None, |_| true)
     }
 
     /// The same, or once the token has lost a right that this request needs.
@@ -194,12 +198,13 @@ impl Client {
         token: TokenHash,
         request: RequestContext,
     ) -> impl Future<Output = ()> + use<> {
-        self.end_of(token, move |access| allows(access, token, &request))
+        self.end_of(token, request.session_end(), move |access| allows(access, token, &request))
     }
 
     fn end_of<F: Fn(&Access) -> bool>(
         &self,
         token: TokenHash,
+        session_end: Option<Date>,
         is_allowed: F,
     ) -> impl Future<Output = ()> + use<F> {
         let (mut views, began, date) =
@@ -208,7 +213,7 @@ impl Client {
             let mut seen = None::<Arc<Access>>;
             loop {
                 // An edit may have moved the expiry.
-                let expires = seen.as_ref().and_then(|it| it.expiry_of(token));
+                let expires = seen.as_ref().and_then(|it| it.expiry_of(token)).or(session_end);
                 let expiry = expires.and_then(|it| began.checked_add(time_until(it, date)));
                 let is_news =
                     |it: &View| seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &it.access));
@@ -246,6 +251,12 @@ impl Client {
         self.hear_dates().await;
         self.dates().check_compared()?;
         if self.is_revoked(token) { Err(CatalogError::Revoked.into()) } else { Ok(()) }
+    }
+
+    /// The ledger's view, or the last that it gave if it is away.
+    pub async fn recent_view(&self) -> Result<View> {
+        timeout(SILENT_AFTER, self.refresh_view()).await.ok();
+        self.view()
     }
 
     /// Asks the ledger whether the current request's token still stands. An edit needs no such call.

@@ -8,7 +8,9 @@ use protocol::{
     EventCursor, RpcError,
     catalog::{Edit, Idempotent},
     rights::{EditToken, GetUses, NoteUses, SetGroup, require_version_13},
+    sign_on::{SetIssuer, SignIn},
     to_coordinator::{GrantToken, RevokeToken},
+    usage::{Account, AccountKind, Usage},
 };
 use wire::Routes;
 
@@ -24,6 +26,8 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(|me, call| me.obey(call, |txn, it| revoke(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| edit_token(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| set_group(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| set_issuer(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| sign_in(txn, it).boxed()))
         .call(Coordinator::note_uses)
         .call(async |me, GetUses {}| Ok(me.ledger.reader().token_uses().await?))
 }
@@ -73,6 +77,41 @@ async fn set_group(txn: &mut Txn, edit: SetGroup) -> Result<()> {
     require_version_13(txn.fleet().version, "a group")?;
     let last = last_event(txn).await?;
     Ok(txn.access_mut().set_group(&edit, last)?)
+}
+
+async fn set_issuer(txn: &mut Txn, edit: SetIssuer) -> Result<()> {
+    require_version_13(txn.fleet().version, "sign-on")?;
+    Ok(txn.access_mut().set_issuer(edit)?)
+}
+
+async fn sign_in(txn: &mut Txn, mut proof: SignIn) -> Result<()> {
+    let person = txn.access().person_of(&proof)?;
+    if !txn.access().is_news(person, &proof) {
+        return Ok(());
+    }
+    if !txn.access().lists(person) {
+        proof.name = free_name(txn, txn.access().names_for(person, &proof.name)).await?;
+    }
+    let last = last_event(txn).await?;
+    Ok(txn.access_mut().sign_in(proof, last)?)
+}
+
+/// Nobody takes over what a token has left by choosing its name.
+async fn free_name(txn: &mut Txn, names: Vec<String>) -> Result<String> {
+    for name in names {
+        // That refuses a name which the database can't store.
+        let has_holds = match txn.has_holds(&name).await {
+            Err(ledger::Error::Refused(RpcError::Invalid(_))) => continue,
+            has_holds => has_holds?,
+        };
+        let account = Account { kind: AccountKind::Token, name };
+        let is_unused = txn.usage(&account).await? == Usage::default()
+            && txn.access().quota_of(&account).is_none();
+        if !has_holds && is_unused && txn.disown_multiparts(&account.name).await? {
+            return Ok(account.name);
+        }
+    }
+    Err(RpcError::invalid("every name for that person is taken").into())
 }
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> Result<()> {

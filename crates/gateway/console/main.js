@@ -10,6 +10,7 @@ import { showMap } from "./map.js";
 import { $, show } from "./page.js";
 import { showProcesses } from "./processes.js";
 import { scopesWith, useGrant } from "./rights.js";
+import { wireSignOn } from "./sign-on.js";
 import { showUsage } from "./usage.js";
 
 const REFRESH_MS = 1000;
@@ -72,4 +73,4 @@ $("lookup").onsubmit = (event) => {
   lookUp();
 };
 wireActions();
-follow();
+wireSignOn().then(follow);

@@ -3,6 +3,7 @@
 import { get, token } from "../console/api.js";
 import { $, few, show } from "../console/page.js";
 import { covers, mayIn, scopesWith, useGrant } from "../console/rights.js";
+import { wireSignOn } from "../console/sign-on.js";
 import { chosen, dropped, perhapsRenamed } from "./dropped.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
@@ -155,5 +156,7 @@ onSubmit("sign-in", () => {
   signIn();
 });
 
-if (token.get() || !isSecureContext) signIn();
-else $("sign-in").hidden = false;
+wireSignOn().then(() => {
+  if (token.get() || !isSecureContext) signIn();
+  else $("sign-in").hidden = false;
+});

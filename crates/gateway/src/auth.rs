@@ -8,8 +8,9 @@ use axum::{
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
 use protocol::{
-    ContentId, Grant, MOST_SCOPES, Reach, Right, TokenHash,
+    Access, ContentId, Grant, MOST_SCOPES, Reach, Right, TokenHash,
     catalog::{CatalogError, FindInScope},
+    sign_on::Session,
 };
 use telemetry::RequestContext;
 use wire::Ticket;
@@ -63,7 +64,7 @@ bearers! {
 /// The bearer of a token whose role has a right.
 pub struct Bearer<R> {
     pub grant: Grant,
-    token: TokenHash,
+    pub token: TokenHash,
     gateway: Arc<Gateway>,
     right: PhantomData<R>,
 }
@@ -149,12 +150,18 @@ impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
         Guarded(gateway): &Guarded,
     ) -> Result<Self, Problem> {
         let token = token_in(&parts.headers)?;
-        let grant = gateway.client.grant_of(token).await?;
-        let grant = grant.ok_or_else(|| {
+        let (client, secrets) = (&gateway.client, &gateway.secrets);
+        let found = match Session::is_its_token(token) {
+            true => {
+                let has_ended = |it: &Access| it.has_ended_session(token, secrets);
+                client.recognise(|it| it.check_session(token, secrets), has_ended).await?
+            }
+            false => client.grant_of(token).await?.map(|grant| (TokenHash::of(token), grant)),
+        };
+        let (token, grant) = found.ok_or_else(|| {
             unauthorized("the token is wrong, or has been revoked, or has expired")
         })?;
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
-        let token = TokenHash::of(token);
         gateway.client.authenticate(token, &grant, connection)?;
         let bearer = Bearer { grant, token, gateway: gateway.clone(), right: PhantomData };
         bearer.open(R::RIGHT, Reach::Anywhere)?;
@@ -162,7 +169,7 @@ impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
     }
 }
 
-pub fn token_in(headers: &HeaderMap) -> Result<&str, Problem> {
+fn token_in(headers: &HeaderMap) -> Result<&str, Problem> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let (_, token) = value
         .and_then(|value| value.split_once(' '))

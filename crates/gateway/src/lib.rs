@@ -29,6 +29,7 @@ mod resumable;
 mod revocation;
 mod server;
 mod settings;
+mod sign_on;
 mod tokens;
 mod traffic;
 mod undelete;
@@ -84,6 +85,7 @@ pub struct Gateway {
     heartbeat: heartbeat::Heartbeat,
     meters: metrics::Meters,
     readings: etag::Readings,
+    issuers: sign_on::Issuers,
     access_log: access_log::AccessLog,
 }
 
@@ -108,6 +110,7 @@ impl Gateway {
             heartbeat: heartbeat::Heartbeat::default(),
             meters: metrics::Meters::default(),
             readings: etag::Readings::default(),
+            issuers: sign_on::Issuers::new(),
             access_log: access_log::AccessLog::start()?,
         }))
     }
@@ -206,6 +209,9 @@ impl Gateway {
             .routes(routes!(usage::usage))
             .routes(routes!(usage::room))
             .routes(routes!(usage::set_quota, usage::clear_quota))
+            .routes(routes!(sign_on::offer_sign_in, sign_on::finish_sign_in))
+            .routes(routes!(sign_on::begin_sign_in))
+            .routes(routes!(sign_on::get_issuer, sign_on::set_issuer, sign_on::remove_issuer))
             .routes(routes!(tokens::groups))
             .routes(routes!(tokens::set_group, tokens::delete_group))
             .routes(routes!(tokens::access_key))
@@ -214,6 +220,7 @@ impl Gateway {
         let api = Json(Arc::new(openapi::complete(api)));
         routes
             .route("/openapi.json", get(async || api))
+            .route("/sts", axum::routing::post(sign_on::sts::assume_role))
             .merge(console::routes())
             .layer(middleware::from_fn(conditions::refuse_unsupported))
             .layer(middleware::map_response_with_state(self.clone(), charge_answer))

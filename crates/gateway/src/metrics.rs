@@ -29,6 +29,7 @@ pub struct Meters {
     pub uploaded: Counter,
     pub downloaded: Counter,
     pub refused_uploads: RefusedUploads,
+    pub sign_ins: Family<[(&'static str, &'static str); 1], Counter>,
     pub traffic: Traffic,
     requests: Family<Labels, Histogram, fn() -> Histogram>,
 }
@@ -39,6 +40,7 @@ impl Default for Meters {
             uploaded: Counter::default(),
             downloaded: Counter::default(),
             refused_uploads: RefusedUploads::default(),
+            sign_ins: Family::default(),
             traffic: Traffic::default(),
             requests: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.001, 2.0, 16))
@@ -53,6 +55,8 @@ impl Gateway {
         registry.register("uploaded_bytes", "Of blobs that were certified", uploaded.clone());
         registry.register("downloaded_bytes", "Of blobs that were asked for", downloaded.clone());
         registry.register("request_seconds", "Until the answer began", requests.clone());
+        let help = "Through the issuer: admitted, refused, or failed for want of an answer";
+        registry.register("sign_ins", help, self.meters.sign_ins.clone());
         self.meters.refused_uploads.register(registry);
         let help = "Lines of the access log that could not be written";
         registry.register("access_log_dropped_lines", help, self.access_log.dropped.clone());

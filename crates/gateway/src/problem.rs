@@ -38,6 +38,14 @@ impl Problem {
         let cause = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(Cause::Other);
         Problem { status, detail: detail.to_string(), cause }
     }
+
+    pub fn status(&self) -> StatusCode {
+        self.status
+    }
+
+    pub fn detail(&self) -> &str {
+        &self.detail
+    }
 }
 
 /// For a request that no handler has seen.

@@ -2,7 +2,7 @@
 
 use axum::{
     extract::{Path, Query},
-    http::{HeaderMap, StatusCode},
+    http::StatusCode,
 };
 use client::Client;
 use protocol::{
@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use crate::{
     Answer,
-    auth::{Admin, Auditor, Observer, token_in},
+    auth::{Admin, Auditor, Observer},
     json::Json,
     problem::Problem,
 };
@@ -46,10 +46,15 @@ pub async fn tokens(auditor: Auditor) -> Answer<Vec<ListedToken>> {
     let (access, now) = (client.refresh_view().await?.access, client.dates().earliest().into());
     let uses = client.last_uses().await?;
     let listed = |token: TokenHash| {
-        let grant = access.grant_of(token).filter(|it| !it.has_expired(now))?;
-        // Each group's are listed once, with the groups.
-        let grant = Grant { permits: vec![], ..grant };
-        Some(ListedToken { grant, last_used: uses.get(&token.alias()).copied() })
+        let grant = access.standing_grant(token).filter(|it| !it.has_expired(now))?;
+        let (subject, is_shut_out) =
+            (grant.person.clone().map(|it| it.subject), !access.has(token));
+        Some(ListedToken {
+            grant,
+            subject,
+            is_shut_out,
+            last_used: uses.get(&token.alias()).copied(),
+        })
     };
     Ok(Json(access.hashes().filter_map(listed).collect()))
 }
@@ -100,12 +105,13 @@ pub async fn edit_token(
     require_upgrade(client, "editing a token").await?;
     client.revise(client.dates().edit_token(name.clone(), change)?).await?;
     let access = client.view()?.access;
-    let edited = access.named(&name).ok().and_then(|it| access.grant_of(it));
+    let edited =
+        access.named(&name).ok().and_then(|it| access.grant_of(it).or(access.standing_grant(it)));
     let gone = || Problem::new(StatusCode::CONFLICT, "the token has been revoked meanwhile");
     edited.map(Json).ok_or_else(gone)
 }
 
-/// Revoke a token, and its S3 key. Its holds stay
+/// Revoke a token and its S3 key, or shut a person out. Its holds stay
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
 pub async fn revoke_token(admin: Admin, Path(name): Path<String>) -> Answer<Revoked> {
     let gateway = admin.unscoped()?;
@@ -116,9 +122,11 @@ pub async fn revoke_token(admin: Admin, Path(name): Path<String>) -> Answer<Revo
 
 /// Get this token's key for S3, which can do the same
 #[utoipa::path(get, path = "/v1/access-key", responses((status = 200, body = AccessKey)))]
-pub async fn access_key(observer: Observer, headers: HeaderMap) -> Answer<AccessKey> {
+pub async fn access_key(observer: Observer) -> Answer<AccessKey> {
     let gateway = observer.any_scope();
-    Ok(Json(AccessKey::of(TokenHash::of(token_in(&headers)?), gateway.secrets.current())))
+    let access = gateway.client.view()?.access;
+    let key = access.key_of(observer.token, &observer.grant, gateway.secrets.current());
+    Ok(Json(key.ok_or(client::Error::from(protocol::catalog::CatalogError::Revoked))?))
 }
 
 /// List the groups, with what each allows and who is in it

@@ -119,6 +119,10 @@ impl Txn {
                 self.access_mut().replay_quota(account.clone(), *quota);
                 return Ok(());
             }
+            Outcome::IssuerSet { issuer } => {
+                self.access_mut().replay_issuer(issuer.clone());
+                return Ok(());
+            }
             Outcome::Revoked { token } => {
                 self.access_mut().replay_revocation(*token);
                 return Ok(());

@@ -182,6 +182,7 @@ impl Txn {
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::IssuerSet { .. }
             | Outcome::QuotaSet { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }

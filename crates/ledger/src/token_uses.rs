@@ -21,7 +21,7 @@ impl Txn {
 
     pub(crate) fn forget_uses_of_ended(&mut self, new: &Access, old: &Access) {
         if self.fleet().version >= ClusterVersion::V13 {
-            for token in old.hashes().filter(|&it| !new.has(it)) {
+            for token in old.hashes().filter(|&it| !new.lists(it)) {
                 self.db.write(sql!("DELETE FROM token_uses WHERE alias = $1", token.alias()));
             }
         }

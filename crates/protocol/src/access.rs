@@ -9,6 +9,7 @@ use crate::{
     edits::Outcome,
     fixity::Date,
     rights::Group,
+    sign_on::Issuer,
     usage::{Account, Quota},
 };
 
@@ -37,6 +38,17 @@ impl TokenHash {
         TokenHash(blake3::derive_key("shardtide 1 group", name.as_bytes()))
     }
 
+    /// The same for the issuer.
+    pub fn of_issuer() -> TokenHash {
+        TokenHash(blake3::derive_key("shardtide 1 issuer", &[]))
+    }
+
+    /// No token has this hash.
+    pub fn of_person(issuer: &str, subject: &str) -> TokenHash {
+        let both = [&(issuer.len() as u64).to_be_bytes(), issuer.as_bytes(), subject.as_bytes()];
+        TokenHash(blake3::derive_key("shardtide 1 person", &both.concat()))
+    }
+
     /// That of a token which has never lost a right.
     fn first_revision(self) -> Revision {
         TokenHash(blake3::derive_key("shardtide 1 first revision", &self.0))
@@ -62,6 +74,8 @@ pub struct Access {
     pub(crate) groups: BTreeMap<String, Group>,
     #[serde(default)]
     pub(crate) quotas: BTreeMap<Account, Quota>,
+    #[serde(default)]
+    pub(crate) issuer: Option<Issuer>,
 }
 
 /// The tokens that have been revoked. Nodes keep a copy, for gateways that have no coordinator.
@@ -103,10 +117,7 @@ impl Access {
 
     /// With the permits of its groups. A revision that has been revoked gives nothing.
     pub fn grant_of(&self, token: TokenHash) -> Option<Grant> {
-        let mut grant = self.tokens.get(&token)?.clone();
-        if self.has_revoked(revision_of(token, &grant)) {
-            (grant.role, grant.scopes, grant.groups) = (Role::None, vec![], vec![]);
-        }
+        let mut grant = self.standing_grant(token).filter(|it| !self.is_shut_out(it))?;
         for group in grant.groups.iter().filter_map(|it| self.groups.get(it)) {
             if !self.has_revoked(group.revision) {
                 grant.permits.extend_from_slice(&group.permits);
@@ -116,11 +127,22 @@ impl Access {
         Some(grant)
     }
 
-    /// Its own, and its groups'.
+    /// As it is stored, but with nothing that a revoked revision gave.
+    pub fn standing_grant(&self, token: TokenHash) -> Option<Grant> {
+        let mut grant = self.tokens.get(&token)?.clone();
+        if self.has_revoked(revision_of(token, &grant)) {
+            (grant.role, grant.scopes, grant.groups) = (Role::None, vec![], vec![]);
+        }
+        Some(grant)
+    }
+
+    /// Its own, its groups', and for a person those that their sessions rest on.
     pub fn revisions_of(&self, token: TokenHash) -> impl Iterator<Item = Revision> {
         self.tokens.get(&token).into_iter().flat_map(move |grant| {
             let groups = grant.groups.iter().filter_map(|it| self.groups.get(it));
-            groups.map(|it| it.revision).chain([revision_of(token, grant)])
+            let sign_on = grant.person.as_ref().zip(self.issuer.as_ref());
+            let sign_on = sign_on.into_iter().flat_map(|it| [it.0.admission, it.1.revision]);
+            groups.map(|it| it.revision).chain([revision_of(token, grant)]).chain(sign_on)
         })
     }
 
@@ -134,6 +156,11 @@ impl Access {
     }
 
     pub fn has(&self, token: TokenHash) -> bool {
+        self.tokens.get(&token).is_some_and(|it| !self.is_shut_out(it))
+    }
+
+    /// Also a person who is shut out.
+    pub fn lists(&self, token: TokenHash) -> bool {
         self.tokens.contains_key(&token)
     }
 
@@ -158,10 +185,10 @@ impl Access {
     /// This without those tokens, if any of them is news.
     pub fn after(&self, revocations: &Revocations) -> Option<Access> {
         revocations.tokens.iter().any(|&token| !self.has_revoked(token)).then(|| {
-            let Access { mut tokens, mut revoked, groups, quotas } = self.clone();
+            let Access { mut tokens, mut revoked, groups, quotas, issuer } = self.clone();
             revoked.extend(&revocations.tokens);
             tokens.retain(|token, _| !revoked.contains(token));
-            Access { tokens, revoked, groups, quotas }
+            Access { tokens, revoked, groups, quotas, issuer }
         })
     }
 
@@ -179,7 +206,7 @@ impl Access {
             let why = format!("a token is already called {}; revoke it first", grant.name);
             return Err(RpcError::Invalid(why));
         }
-        if !self.has(token) {
+        if !self.lists(token) {
             self.check_room()?;
             self.check_groups_exist(&grant.groups)?;
             self.tokens.insert(token, grant);
@@ -204,7 +231,12 @@ impl Access {
     }
 
     pub fn revoke(&mut self, name: &str) -> Result<(), RpcError> {
-        self.named(name).map(|token| self.replay_revocation(token))
+        let token = self.named(name)?;
+        // A person keeps their name and their holds, and can be let in again.
+        self.replay_revocation(
+            self.tokens[&token].person.as_ref().map_or(token, |it| it.admission),
+        );
+        Ok(())
     }
 }
 
@@ -229,7 +261,14 @@ impl Access {
         let accounts = accounts.into_iter().filter(|it| self.quota_of(it) != old.quota_of(it));
         let limit =
             |it: &Account| Outcome::QuotaSet { account: it.clone(), quota: self.quota_of(it) };
-        revoked.chain(names.map(set)).chain(granted).chain(accounts.map(limit)).collect()
+        let issuer =
+            (self.issuer != old.issuer).then(|| Outcome::IssuerSet { issuer: self.issuer.clone() });
+        revoked
+            .chain(issuer)
+            .chain(names.map(set))
+            .chain(granted)
+            .chain(accounts.map(limit))
+            .collect()
     }
 
     /// A revocation always wins. Of two histories' tokens with one name, the earlier goes, even if
@@ -254,7 +293,7 @@ impl Access {
     }
 
     /// No revision that has been revoked takes the place of one that stands.
-    fn would_go_back(&self, known: Option<Revision>, new: Revision) -> bool {
+    pub(crate) fn would_go_back(&self, known: Option<Revision>, new: Revision) -> bool {
         self.has_revoked(new) && known.is_some_and(|it| !self.has_revoked(it))
     }
 
@@ -265,13 +304,24 @@ impl Access {
 
     /// Those that are known to be revoked stay so.
     pub fn keep_only(&mut self, tokens: &BTreeSet<TokenHash>) {
-        self.tokens.retain(|token, _| tokens.contains(token));
+        // A person stays, or one who was shut out could sign in as new. Their next sign-in gives them groups.
+        self.tokens.retain(|token, grant| {
+            let is_kept = tokens.contains(token);
+            if !is_kept {
+                (grant.role, grant.scopes, grant.groups) = (Role::None, vec![], vec![]);
+            }
+            is_kept || grant.person.is_some()
+        });
+        self.issuer.take_if(|_| !tokens.contains(&TokenHash::of_issuer()));
         self.groups.retain(|name, _| tokens.contains(&TokenHash::of_group(name)));
     }
 
     /// With the groups, which may have lost a right in a gap just as a token may have been revoked.
     pub fn working(&self) -> BTreeSet<TokenHash> {
-        self.hashes().chain(self.groups.keys().map(|it| TokenHash::of_group(it))).collect()
+        self.hashes()
+            .chain(self.groups.keys().map(|it| TokenHash::of_group(it)))
+            .chain(self.issuer.as_ref().map(|_| TokenHash::of_issuer()))
+            .collect()
     }
 
     pub fn hashes(&self) -> impl Iterator<Item = TokenHash> {

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use crate::{Access, Grant, Secret, Secrets, TokenHash};
 
 /// How much of the token's hash an access key shows, to find the token by.
-const SHOWN: usize = 8;
+pub(crate) const SHOWN: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct AccessKey {
@@ -37,9 +37,18 @@ impl Access {
         access_key: &str,
         secrets: &Secrets,
     ) -> Option<(AccessKey, TokenHash, Grant)> {
-        let (&token, _) = self.tokens.range(hashes_like(access_key)?).next()?;
-        let mut keys = secrets.accepted().iter().map(|secret| AccessKey::of(token, secret));
-        Some((keys.find(|key| key.access_key == access_key)?, token, self.grant_of(token)?))
+        let token = self.token_like(access_key)?;
+        let grant = match self.claimed_session(access_key) {
+            Some(session) => self.grant_for(&session)?.1,
+            None => self.grant_of(token)?,
+        };
+        let mut keys = secrets.accepted().iter().filter_map(|it| self.key_of(token, &grant, it));
+        let key = keys.find(|key| key.access_key == access_key)?;
+        Some((key, token, grant))
+    }
+
+    pub(crate) fn token_like(&self, access_key: &str) -> Option<TokenHash> {
+        self.tokens.range(hashes_like(access_key)?).next().map(|(&token, _)| token)
     }
 
     pub fn has_revoked_key(&self, access_key: &str) -> bool {

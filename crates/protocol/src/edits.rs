@@ -320,6 +320,10 @@ pub enum Outcome {
         account: crate::usage::Account,
         quota: Option<crate::usage::Quota>,
     },
+    /// From version 13.
+    IssuerSet {
+        issuer: Option<crate::sign_on::Issuer>,
+    },
 }
 
 impl Outcome {
@@ -347,6 +351,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::IssuerSet { .. }
             | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
@@ -383,6 +388,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::IssuerSet { .. }
             | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
@@ -414,6 +420,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::IssuerSet { .. }
             | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }

@@ -16,6 +16,7 @@ use crate::{
     fixity::Date,
     fsck::{CancelFsck, FsckScope, StartFsck},
     rights::{EditToken, SetGroup},
+    sign_on::{SetIssuer, SignIn},
     to_coordinator::{Advance, ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
     usage::SetQuota,
@@ -197,6 +198,7 @@ audited! {
         each("--add-group", &it.change.add_groups),
         each("--remove-group", &it.change.remove_groups),
         option("--expires", it.change.expires_in_seconds.map(|it| format!("{it}s"))),
+        flag("--let-in", it.change.let_in),
         flag("--never-expires", it.change.never_expires),
         option("--longest-lock", it.change.longest_lock_seconds.map(|it| format!("{it}s"))),
     ].concat();
@@ -208,6 +210,14 @@ audited! {
         Some(quota) => format!("quota set {} {}{}", it.account, quota.bytes, option("--objects", quota.objects)),
         None => format!("quota clear {}", it.account),
     };
+    SetIssuer: Grant, |it| match &it.settings {
+        Some(it) => format!(
+            "sign-on set {} --client-id {} --groups-claim {} --name-claim {} --session {}s",
+            it.url, it.client_id, it.groups_claim, it.name_claim, it.session_seconds
+        ),
+        None => "sign-on off".into(),
+    };
+    SignIn: Grant, |it| format!("login {:?} --subject {:?}{}", it.name, it.subject, each("--group", &it.groups));
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     Advance: Command, |it| [
         "epoch advance".into(),

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     EventCursor, Permit, Reach, Revision, Right, Role, RpcError, Scope, fixity::Date,
-    role::TAKES_NO_SCOPE,
+    role::TAKES_NO_SCOPE, sign_on::Person,
 };
 
 /// Of a token or a group. Each request compares its name with them all.
@@ -45,6 +45,9 @@ pub struct Grant {
     /// The last event before it last gained one.
     #[serde(skip)]
     pub widened_after: Option<EventCursor>,
+    /// If it is no token's, but that of somebody's sessions.
+    #[serde(skip)]
+    pub person: Option<Person>,
 }
 
 impl Grant {
@@ -61,6 +64,7 @@ impl Grant {
             permits: vec![],
             revision: None,
             widened_after: None,
+            person: None,
         }
     }
 
@@ -148,7 +152,10 @@ impl Grant {
     }
 
     fn has_new_terms(&self) -> bool {
-        !self.groups.is_empty() || self.revision.is_some() || self.widened_after.is_some()
+        !self.groups.is_empty()
+            || self.revision.is_some()
+            || self.widened_after.is_some()
+            || self.person.is_some()
     }
 
     /// For a request that needs this right where it lacks it.
@@ -182,7 +189,8 @@ impl Grant {
         let texts = self.scopes.iter().map(Scope::text_len);
         let texts = texts.chain(self.groups.iter().map(String::len)).map(|len| len + 2);
         let terms = LIMITED * usize::from(is_limited) + REVISED * usize::from(self.has_new_terms());
-        self.name.len() + texts.sum::<usize>() + terms
+        let person = self.person.as_ref().map_or(0, |it| 50 + it.issuer.len() + it.subject.len());
+        person + self.name.len() + texts.sum::<usize>() + terms
     }
 
     pub(crate) fn check(&self) -> Result<(), RpcError> {
@@ -241,6 +249,8 @@ enum Terms {
         groups: Vec<String>,
         revision: Option<Revision>,
         widened_after: Option<EventCursor>,
+        #[serde(default)]
+        person: Option<Person>,
     },
 }
 
@@ -260,6 +270,7 @@ impl Serialize for Grant {
             permits: _,
             revision,
             widened_after,
+            person,
         } = self.clone();
         let terms = match (role, &scopes[..], expires, longest_lock_seconds) {
             _ if self.has_new_terms() => Terms::Revised {
@@ -271,6 +282,7 @@ impl Serialize for Grant {
                 groups,
                 revision,
                 widened_after,
+                person,
             },
             (Role::Read, [], None, None) => Terms::Read,
             (Role::Write, [], None, None) => Terms::Write,
@@ -307,6 +319,7 @@ impl<'de> Deserialize<'de> for Grant {
                 groups,
                 revision,
                 widened_after,
+                person,
             } => Grant {
                 scopes,
                 expires,
@@ -315,6 +328,7 @@ impl<'de> Deserialize<'de> for Grant {
                 groups,
                 revision,
                 widened_after,
+                person,
                 ..Grant::new(name, role)
             },
         })

@@ -83,6 +83,8 @@ pub struct TokenChange {
     pub expires_in_seconds: Option<u64>,
     pub never_expires: bool,
     pub longest_lock_seconds: Option<u64>,
+    /// Lets a person who was revoked sign in again. Their earlier sessions stay ended.
+    pub let_in: bool,
 }
 
 /// Tells of the tokens that have been used lately.
@@ -113,6 +115,12 @@ pub struct ListedToken {
     /// To within a minute. Null if it has had none since the cluster has kept that.
     #[serde(default)]
     pub last_used: Option<Date>,
+    /// The issuer's name for it, if it is a person's.
+    #[serde(default)]
+    pub subject: Option<String>,
+    /// It is a person's, who has been revoked or whose issuer is no longer trusted.
+    #[serde(default)]
+    pub is_shut_out: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -136,7 +144,7 @@ pub(crate) fn after(now: Date, seconds: u64) -> Date {
     Date(now.0.saturating_add(seconds.saturating_mul(1000)))
 }
 
-fn new_revision() -> Revision {
+pub(crate) fn new_revision() -> Revision {
     TokenHash(rand::random())
 }
 
@@ -179,6 +187,16 @@ impl TokenChange {
         if new.longest_lock_seconds.is_some() || !old.has_limited_locks() {
             new.limit_locks()?;
         }
+        match &mut new.person {
+            None if self.let_in => return refuse("only a person can be let in".into()),
+            Some(_) if !self.add_groups.is_empty() || self.expires_in_seconds.is_some() => {
+                return refuse(
+                    "a person's groups come from the issuer, and only their sessions expire".into(),
+                );
+            }
+            Some(person) if self.let_in => person.admission = new_revision(),
+            _ => {}
+        }
         new.check().map(|()| new)
     }
 }
@@ -195,16 +213,31 @@ fn takes_anything_away(old: &Grant, new: &Grant) -> bool {
 impl Access {
     pub fn edit_token(&mut self, edit: &EditToken, last: EventCursor) -> Result<(), RpcError> {
         let token = self.named(&edit.name)?;
-        let (stored, revision) = (&self.tokens[&token], revision_of(token, &self.tokens[&token]));
-        if stored.has_expired(edit.now) {
+        // What a rebuild has left of its revoked rights is not given back unasked.
+        let old = &self.standing_grant(token).expect("it has a name");
+        if old.has_expired(edit.now) {
             return Err(RpcError::Invalid(format!("the token {} has expired", edit.name)));
         }
-        let is_void = self.has_revoked(revision);
-        // What a rebuild has left of its revoked rights is not given back unasked.
-        let old = if is_void { &self.grant_of(token).expect("it has a name") } else { stored };
-        let mut new = edit.change.applied_to(old, edit.now)?;
+        if edit.change.let_in
+            && old.person.as_ref().is_some_and(|it| !self.has_revoked(it.admission))
+        {
+            return Err(RpcError::Invalid(format!("{} has not been revoked", edit.name)));
+        }
+        let new = edit.change.applied_to(old, edit.now)?;
         self.check_groups_exist(&edit.change.add_groups)?;
+        self.revise(token, old, new, last)
+    }
+
+    pub(crate) fn revise(
+        &mut self,
+        token: TokenHash,
+        old: &Grant,
+        mut new: Grant,
+        last: EventCursor,
+    ) -> Result<(), RpcError> {
         self.check_room()?;
+        let revision = revision_of(token, old);
+        let is_void = self.has_revoked(revision);
         if new.is_limited_in_reach() {
             new.made_after.get_or_insert(last);
             if !old.reaches_all_of(&new) {
@@ -252,7 +285,7 @@ impl Access {
     /// Its members would otherwise get whatever a later group of that name allows.
     fn delete_group(&mut self, name: &str) -> Result<(), RpcError> {
         self.check_groups_exist(&[name.into()])?;
-        if let Some(member) = self.members_of(name).next() {
+        if let Some(member) = self.tokens_in(name).next() {
             return Err(RpcError::Invalid(format!(
                 "the token {} is still in that group; to take its rights away at once, set it with --nothing",
                 member.name
@@ -262,8 +295,9 @@ impl Access {
         Ok(())
     }
 
-    fn members_of(&self, group: &str) -> impl Iterator<Item = &Grant> {
-        self.grants().filter(move |it| it.groups.iter().any(|it| it == group))
+    fn tokens_in(&self, group: &str) -> impl Iterator<Item = &Grant> {
+        self.grants()
+            .filter(move |it| it.person.is_none() && it.groups.iter().any(|it| it == group))
     }
 
     pub(crate) fn check_groups_exist(&self, names: &[String]) -> Result<(), RpcError> {
@@ -279,7 +313,7 @@ impl Access {
             ListedGroup { name: name.clone(), permits: permits.cloned().collect(), members: vec![] }
         };
         let mut groups = Vec::from_iter(self.groups.iter().map(listed));
-        for grant in self.grants().filter(|it| !it.has_expired(now)) {
+        for grant in self.grants().filter(|it| !it.has_expired(now) && !self.is_shut_out(it)) {
             for name in &grant.groups {
                 if let Ok(at) = groups.binary_search_by_key(&name, |it| &it.name) {
                     groups[at].members.push(grant.name.clone());

@@ -143,6 +143,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         }
         Outcome::Granted { grant, .. } => (Whole::Token(grant.name.clone()), None),
         Outcome::QuotaSet { account, .. } => (Whole::Quota(account.clone()), None),
+        Outcome::IssuerSet { .. } => (Whole::Setting("the issuer"), None),
         Outcome::GroupSet { name, .. } => (Whole::Group(name.clone()), None),
         Outcome::Retention { .. } | Outcome::Setting { setting: Setting::LeastGrace(_) } => {
             (Whole::Retention, None)

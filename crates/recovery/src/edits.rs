@@ -288,6 +288,7 @@ impl Record {
         for outcome in &row.outcomes {
             let granted = match outcome {
                 Outcome::Granted { token, .. } => *token,
+                Outcome::IssuerSet { .. } => TokenHash::of_issuer(),
                 Outcome::GroupSet { name, .. } => TokenHash::of_group(name),
                 _ => continue,
             };

@@ -48,7 +48,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn open(self) -> Result<Api> {
+    pub fn open(mut self) -> Result<Api> {
+        self.token = self.token.or_else(|| crate::login::saved_token(&self.endpoint));
         self.open_from("SHARDTIDE_ENDPOINT or --endpoint", "SHARDTIDE_TOKEN or --token")
     }
 
@@ -261,6 +262,19 @@ impl Api {
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.ask(|to| to.request(Method::POST, path).json(body)).await
+    }
+
+    /// With no token, and so with no stamp, which takes one.
+    pub async fn post_as_anybody<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.attempt(async |to| {
+            let request = to.http.post(format!("{}{path}", to.base)).json(body);
+            json(success(exchange(request).await?).await?).await
+        })
+        .await
     }
 
     pub async fn status(&self) -> Result<Status> {

@@ -38,6 +38,7 @@ mod ledger;
 mod listing;
 mod local;
 mod log_queue;
+mod login;
 mod machine;
 mod memory;
 mod mirror;
@@ -51,6 +52,7 @@ mod rebuilt_holds;
 mod retry;
 mod roles;
 mod settings;
+mod sign_on;
 mod status;
 mod text;
 mod tokens;
@@ -117,6 +119,11 @@ enum Command {
     /// Look after the keys that encrypt what the nodes store
     #[command(subcommand)]
     Key(keys::Command),
+    /// Let people sign in through an issuer of OpenID Connect
+    #[command(subcommand)]
+    SignOn(sign_on::Command),
+    #[command(flatten)]
+    Login(login::Command),
     /// Look after the ledger
     #[command(subcommand)]
     Ledger(ledger::Command),
@@ -164,6 +171,8 @@ fn main() {
         Command::Group(command) => block_on(command.run()),
         Command::Usage(command) => block_on(command.run()),
         Command::Key(command) => block_on(command.run()),
+        Command::SignOn(command) => block_on(command.run()),
+        Command::Login(command) => block_on(command.run()),
         Command::Ledger(command) => {
             privacy::hide_new_files();
             block_on(command.run())

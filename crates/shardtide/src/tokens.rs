@@ -12,6 +12,7 @@ use protocol::{
     rights::{ListedToken, TokenChange},
 };
 use reqwest::{Method, Url};
+use serde_json::json;
 
 use crate::{
     api::{Api, Connection},
@@ -77,12 +78,15 @@ pub enum Command {
     },
     /// Print your token's key for S3, as settings for a shell. It can do what the token can
     S3 {
+        /// Print it for `credential_process` in AWS's config file
+        #[arg(long)]
+        credential_process: bool,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Make a token stop working
+    /// Make a token stop working, or shut a person out
     Revoke {
         name: String,
         #[command(flatten)]
@@ -116,6 +120,9 @@ pub struct Change {
     /// Let it lock versions for compliance for this long
     #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     longest_lock: Option<Duration>,
+    /// Let a person who was revoked sign in again
+    #[arg(long)]
+    let_in: bool,
 }
 
 impl From<Change> for TokenChange {
@@ -129,6 +136,7 @@ impl From<Change> for TokenChange {
             expires_in_seconds: change.expires.map(seconds),
             never_expires: change.never_expires,
             longest_lock_seconds: change.longest_lock.map(seconds),
+            let_in: change.let_in,
         }
     }
 }
@@ -151,7 +159,7 @@ pub fn path_of(kind: &str, name: &str) -> Result<String> {
     Ok(url.path().into())
 }
 
-fn row(ListedToken { grant, last_used }: &ListedToken) -> [String; 5] {
+fn row(ListedToken { grant, last_used, subject, is_shut_out }: &ListedToken) -> [String; 5] {
     let role = match grant.longest_lock_seconds {
         Some(seconds @ 1..) => {
             let time = humantime::format_duration(Duration::from_secs(seconds));
@@ -159,7 +167,11 @@ fn row(ListedToken { grant, last_used }: &ListedToken) -> [String; 5] {
         }
         _ => grant.role.to_string(),
     };
-    let until = grant.expires.map(|date| format!("until {date}")).unwrap_or_default();
+    let until = match (subject, grant.expires) {
+        _ if *is_shut_out => "shut out".into(),
+        (Some(_), _) => "a person".into(),
+        (None, expires) => expires.map(|date| format!("until {date}")).unwrap_or_default(),
+    };
     let used = last_used.map_or("never used".into(), |date| format!("used {date}"));
     let groups = grant.groups.iter().map(|it| format!("group:{it}"));
     let reach = grant.scopes.iter().map(Scope::to_string).chain(groups).join(" ");
@@ -260,7 +272,15 @@ impl Command {
                 tokens.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
                 output.show(&tokens, table(&Vec::from_iter(tokens.iter().map(row))))
             }
-            Command::S3 { output, cluster } => {
+            Command::S3 { credential_process: true, output, cluster } => {
+                let api = cluster.open()?;
+                let (key, grant): (AccessKey, Grant) =
+                    tokio::try_join!(api.get("/v1/access-key"), api.get("/v1/whoami"))?;
+                let mut keys = json!({"Version": 1, "AccessKeyId": key.access_key, "SecretAccessKey": key.secret_key});
+                grant.expires.inspect(|date| keys["Expiration"] = date.to_string().into());
+                output.show(&keys, &keys)
+            }
+            Command::S3 { output, cluster, .. } => {
                 let key: AccessKey = cluster.open()?.get("/v1/access-key").await?;
                 let settings = format!(
                     "export AWS_ACCESS_KEY_ID={} AWS_SECRET_ACCESS_KEY={} AWS_DEFAULT_REGION={}",

@@ -15,6 +15,7 @@ use protocol::{
     Cause, Grant, IdempotencyKey, Reach, RequestId, Right, TokenHash,
     catalog::{Attempt, Signed},
     events::RequestSource,
+    fixity::Date,
 };
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
@@ -79,6 +80,7 @@ pub struct RequestContext {
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
     token_name: Arc<OnceLock<String>>,
+    session_end: Arc<OnceLock<Date>>,
     needs: Arc<Mutex<Vec<(Right, Reach)>>>,
     operation: Arc<OnceLock<String>>,
     key: Arc<OnceLock<String>>,
@@ -104,6 +106,7 @@ impl RequestContext {
             span,
             token: Arc::default(),
             token_name: Arc::default(),
+            session_end: Arc::default(),
             needs: Arc::default(),
             operation: Arc::default(),
             key: Arc::default(),
@@ -174,6 +177,15 @@ impl RequestContext {
 
     pub fn set_token_name(&self, name: &str) {
         self.token_name.get_or_init(|| name.into());
+    }
+
+    /// If its token is a person's, whose entry has no expiry.
+    pub fn session_end(&self) -> Option<Date> {
+        self.session_end.get().copied()
+    }
+
+    pub fn set_session_end(&self, end: Date) {
+        self.session_end.get_or_init(|| end);
     }
 
     /// Whether the grant has this right there. If so, the current request goes on only for as long as it does.

@@ -8,6 +8,7 @@ use protocol::{
     fleet::Setting,
     fsck::*,
     rights::*,
+    sign_on::*,
     to_coordinator::*,
     upgrade::FinishUpgrade,
     usage::{Quota, SetQuota},
@@ -70,6 +71,31 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
         quota: Some(Quota { bytes, objects: None }),
     };
     overrule(desk, quota(1), quota(2)).await;
+    let issuer = |session_seconds| {
+        let [url, client_id, groups_claim, name_claim] =
+            ["https://issuer", "us", "groups", "email"].map(String::from);
+        let settings = IssuerSettings {
+            url,
+            client_id,
+            groups_claim,
+            name_claim,
+            scopes: vec![],
+            session_seconds,
+            authorities: None,
+        };
+        SetIssuer { settings: Some(settings) }
+    };
+    overrule(desk, issuer(60), issuer(120)).await;
+    let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
+    let (issuer, proved_at) = (view.access.issuer().unwrap().revision, Default::default());
+    let proof = |group: &str| SignIn {
+        issuer,
+        subject: "17".into(),
+        name: "bo".into(),
+        groups: [group.into()].into(),
+        proved_at,
+    };
+    overrule(desk, proof("show"), proof("other")).await;
     let fsck = || StartFsck { scope: FsckScope::Everything };
     let id = desk.ask(&Idempotent::new(fsck())).await.unwrap();
     overrule(desk, CancelFsck { id }, rate(4)).await;

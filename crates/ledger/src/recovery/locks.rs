@@ -145,6 +145,7 @@ impl Txn {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::IssuerSet { .. }
             | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }

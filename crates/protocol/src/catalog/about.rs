@@ -6,6 +6,7 @@ use crate::{
     events::Audited,
     fsck::{CancelFsck, FsckScope, StartFsck},
     rights::{EditToken, SetGroup},
+    sign_on::{SetIssuer, SignIn},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
     usage::SetQuota,
@@ -493,6 +494,27 @@ impl About for SetGroup {
 impl About for SetQuota {
     fn subjects(&self) -> Subjects {
         Subjects::named("quota", &[&self.account.to_string()])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
+impl About for SetIssuer {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("setting", &["issuer"])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
+impl About for SignIn {
+    /// Their proofs' own dates order them too.
+    fn subjects(&self) -> Subjects {
+        Subjects::named("person", &[&self.subject])
     }
 
     fn content(&self) -> Option<Vec<u8>> {

@@ -235,6 +235,8 @@ edits! {
     230: crate::rights::EditToken => (), |_| Revises;
     231: crate::rights::SetGroup => (), |_| Revises;
     234: crate::usage::SetQuota => (), |_| Sets;
+    237: crate::sign_on::SetIssuer => (), |_| Revises;
+    238: crate::sign_on::SignIn => (), |_| Revises;
     330: DeleteObjects => Vec<Answer<Deletion>>,
         |it| EditClass::of_names(it.keys.iter().map(|key| &key.expect));
     331: CreateLockedBucket => (), |_| Sets;

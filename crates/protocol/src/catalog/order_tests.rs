@@ -2,7 +2,9 @@
 //! this crate's tests don't compile.
 
 use super::*;
-use crate::{fsck::*, rights::*, to_coordinator::*, upgrade::FinishUpgrade, usage::SetQuota};
+use crate::{
+    fsck::*, rights::*, sign_on::*, to_coordinator::*, upgrade::FinishUpgrade, usage::SetQuota,
+};
 
 pub trait HasRow {
     const ROW: &str;
@@ -53,6 +55,8 @@ rows! {
         EditToken: "a_commands_retry_gets_its_first_answer",
         SetGroup: "a_commands_retry_gets_its_first_answer",
         SetQuota: "a_commands_retry_gets_its_first_answer",
+        SetIssuer: "a_commands_retry_gets_its_first_answer",
+        SignIn: "a_commands_retry_gets_its_first_answer",
         StartFsck: "a_commands_retry_gets_its_first_answer",
         CancelFsck: "a_commands_retry_gets_its_first_answer",
         FinishUpgrade: "a_commands_retry_gets_its_first_answer",

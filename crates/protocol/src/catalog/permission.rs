@@ -6,6 +6,7 @@ use crate::{
     Right::{self, *},
     fsck::{CancelFsck, StartFsck},
     rights::{EditToken, SetGroup},
+    sign_on::{SetIssuer, SignIn},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
     usage::SetQuota,
@@ -66,6 +67,9 @@ permissions! {
     RevokeToken: |_, grant| grant.may(Administer);
     EditToken: |_, grant| grant.may(Administer);
     SetQuota: |_, grant| grant.may(Administer);
+    SetIssuer: |_, grant| grant.may(Administer);
+    // A gateway sends it by itself, for a request that has no token.
+    SignIn: |_, _| false;
     SetGroup: |_, grant| grant.may(Administer);
 }
 

@@ -84,6 +84,10 @@ enum Edit {
     /// So many more rows of the first count of usage.
     Count(usize),
     CountAgain,
+    /// Sign-on is set, with sessions of so many seconds, or turned off.
+    Trust(Option<u64>),
+    /// A person signs in with a group, and is let in first if they were revoked.
+    Admit(&'static str, &'static str),
     Grace(u64),
     Turn(Versioning),
     Rules(u32),
@@ -182,6 +186,35 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
         }
         Count(rows) => _ = txn.count_usage(rows).await?,
         CountAgain => txn.count_again(),
+        Trust(seconds) => {
+            use protocol::sign_on::{IssuerSettings, SetIssuer};
+            let settings = seconds.map(|session_seconds| {
+                let [url, client_id, groups_claim, name_claim] =
+                    ["https://issuer", "us", "groups", "email"].map(String::from);
+                IssuerSettings {
+                    url,
+                    client_id,
+                    groups_claim,
+                    name_claim,
+                    scopes: vec![],
+                    session_seconds,
+                    authorities: None,
+                }
+            });
+            txn.access_mut().set_issuer(SetIssuer { settings })?
+        }
+        Admit(name, group) => {
+            let last = protocol::EventCursor([0; 20]);
+            let change = protocol::rights::TokenChange { let_in: true, ..Default::default() };
+            let let_in = protocol::rights::EditToken { name: name.into(), change, now: Date(0) };
+            txn.access_mut().edit_token(&let_in, last).ok();
+            if let Some(issuer) = txn.access().issuer().map(|it| it.revision) {
+                let (subject, name, groups) = (name.into(), name.into(), [group.into()].into());
+                let proof =
+                    protocol::sign_on::SignIn { issuer, subject, name, groups, proved_at: Date(0) };
+                txn.access_mut().sign_in(proof, last)?
+            }
+        }
         Turn(to) => txn.configure_bucket("reels", BucketSetting::Versioning(to)).await?,
         Rules(days) => {
             let rule = Rule { is_enabled: true, noncurrent_days: Some(days), ..Rule::default() };

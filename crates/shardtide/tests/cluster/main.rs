@@ -77,6 +77,7 @@ mod scopes_in_outages;
 mod sdks;
 mod security;
 mod settings;
+mod sign_on;
 mod snapshots;
 mod stopped_nodes;
 mod stored;

@@ -20,7 +20,13 @@ fn the_api_describes_itself() {
         for (method, operation) in methods.as_object().unwrap() {
             let method = method.to_uppercase().parse().unwrap();
             let status = cluster.anonymous(method, path).send().unwrap().status();
-            assert_eq!(status, if operation["security"].is_null() { 401 } else { 200 }, "{path}");
+            // Signing in takes no token, but it takes a body.
+            let if_open = if operation["requestBody"].is_null() { 200 } else { 415 };
+            assert_eq!(
+                status,
+                if operation["security"].is_null() { 401 } else { if_open },
+                "{path}"
+            );
             for (status, response) in operation["responses"].as_object().unwrap() {
                 assert!(response["description"].is_string(), "{path}: {status} is not described");
             }

@@ -113,6 +113,9 @@ ROUTES = [
     ("GET /v1/buckets/{bucket}/room?key=day/new&size=1", UPLOADERS, KEY),
     ("PUT /v1/quotas/{account}", ADMINS, NONE, {"bytes": 1}),
     ("DELETE /v1/quotas/{account}", ADMINS, NONE),
+    ("GET /v1/issuer", AUDITORS, NONE),
+    ("PUT /v1/issuer", ADMINS, NONE),
+    ("DELETE /v1/issuer", ADMINS, NONE),
     ("GET /v1/groups", AUDITORS, NONE),
     ("PUT /v1/groups/{name}", ADMINS, NONE, {"permits": []}),
     ("DELETE /v1/groups/{name}", ADMINS, NONE),
@@ -237,7 +240,8 @@ class Privileges(unittest.TestCase):
         paths = json.loads(api("", "GET /openapi.json")[1])["paths"]
         routes = {f"{method.upper()} {path}" for path, methods in paths.items() for method in methods}
         without = routes - {row[0].split("?")[0] for row in ROUTES}
-        self.assertEqual(without, {"GET /healthz", "GET /readyz", "GET /readyz/reads"})
+        signing_in = {"GET /v1/sign-on", "POST /v1/sign-on", "POST /v1/sign-on/begin"}
+        self.assertEqual(without, {"GET /healthz", "GET /readyz", "GET /readyz/reads"} | signing_in)
         self.assertEqual({row[0] for row in OPERATIONS}, set(os.environ["OPERATIONS"].split()))
 
     def test_the_table(self):

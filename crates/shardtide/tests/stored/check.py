@@ -105,7 +105,7 @@ def check_all(saved):
         # A field that is newer than the cluster must be null.
         events = [{"holder": None} | it for it in saved["events"]]
         assert (now := cluster.events()[: len(events)]) == events, (now, events)
-        since = {"longest_lock_seconds": None, "groups": [], "permits": []}
+        since = {"longest_lock_seconds": None, "groups": [], "permits": [], "subject": None, "is_shut_out": False}
         assert cluster.grants() == {name: since | it for name, it in saved["grants"].items()}
         assert {name: cluster.run("settings", name) for name in saved["settings"]} == saved["settings"]
         assert "restore" in cluster.run("undelete", "--dry-run", "s3://reels-second/gone")
@@ -163,6 +163,7 @@ def finish_upgrade(saved):
         "group set show --nothing",
         "quota set reels 1GB",
         "usage",
+        "sign-on off",
     ]:
         assert "upgrade --finish" in cluster.run(*new.split(), fails=True), new
     newest = max(it["version"] for it in before["processes"])

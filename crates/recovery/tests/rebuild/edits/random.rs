@@ -74,8 +74,11 @@ impl Editors {
         let random = &mut self.random;
         let [editor, group, bucket] = [EDITORS, ["show", "trailer"], ["reels", "cuts"]]
             .map(|it| it[random.random_range(..2usize)]);
-        let change = match random.random_range(0..10) {
+        let change = match random.random_range(0..15) {
             0 => Allow(group, None),
+            10 => Trust(Some(random.random_range(0..4)).filter(|&it| it > 0)),
+            11..=13 => Admit("cy", group),
+            14 => Revoke("cy"),
             8 => Limit(None),
             9 => Limit(Some(random.random())),
             1..=3 => Allow(group, Some(bucket)),
@@ -171,7 +174,11 @@ async fn so_it_does_with_versions_locks_and_tags(db: &Scratch) {
 async fn so_it_does_with_groups_and_edits_of_tokens(db: &Scratch) {
     let rig = Rig::start_upgraded(db).await;
     let tokens = rebuild_on(&rig, 12, Editors::draw_with_rights).await;
-    assert!(tokens.contains("revision: Some") && tokens.contains("Permit"));
+    assert!(
+        tokens.contains("revision: Some")
+            && tokens.contains("Permit")
+            && tokens.contains("Person {")
+    );
 }
 
 async fn state(rig: &Rig<'_>, is_exact: bool) -> (BTreeMap<String, String>, String, String) {
