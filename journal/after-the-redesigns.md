@@ -38,4 +38,4 @@ Each phase has only 370 to 608 uploads, and each program had one run with 35 to 
 
 ## Written, and not merged
 
-[Sign-on](patches/sign-on.patch), [hashing once](patches/hash-once.patch), [drawn leases](patches/drawn-leases.patch), and [a test of reading back](patches/read-back-test.patch). Each patch begins with its state.
+[Hashing once](patches/hash-once.patch), [drawn leases](patches/drawn-leases.patch), and [a test of reading back](patches/read-back-test.patch). Each patch begins with its state.
