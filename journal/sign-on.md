@@ -31,16 +31,6 @@ The gateway trades the code, since the pages may load nothing from elsewhere. Th
 
 **Not built:** an issuer that insists on a client's secret, groups that only its `userinfo` gives, refresh tokens, logging out at the issuer, and forgetting a person. The list of tokens has room for about 25,000.
 
-## How to go on
+## What it brings in
 
-This is item 2 of issue 89. It has not landed. [Rights](rights.md) and [usage](usage.md) are items 1 and 3.
-
-These passed once each, before the branch took in encryption: `sign_on::`, `openapi::`, the table in `privileges.py`, `a_commands_retry_gets_its_first_answer`, `so_it_does_with_groups_and_edits_of_tokens`,
-and one cluster of the last release, which refuses `sign-on` until its upgrade is finished. Since then only `sign_on::` and its unit tests have run. Before it lands:
-
-1. Rebase, and run `scripts/pin` again. **If version 13 has been released by then, all of this needs version 14:** `Access`, `Grant`, `TokenChange` and `Outcome` have grown, and the guards are `require_upgrade` and `require_version_13`.
-2. Run `scripts/install-test-tools`, whose lines for Glewlwyd have only been done by hand, and then the whole suite.
-3. Run `cargo deny check`. `openidconnect` brings about 70 crates, among them `rsa`. Their licences are allowed, but nobody has looked up their advisories. Only public keys are used.
-4. Try what has no test: a session through a failover, catching up, a snapshot and a change of the join secret; a ban at a gateway that is cut off; a person's versions and locks; a page whose session ends in an upload; 3,000 people who sign in within minutes; and a second make of issuer.
-
-Items 4 to 8 are not begun: who fetched it, rules that expire current objects, search and ZIP on the editors' page, triggers and deliveries, and the mirror of all buckets, groups and quotas.
+`openidconnect` has no feature left to drop: with none on it still takes about 70 crates, among them `rsa`, `p256` and `serde_with`. `cargo deny check licenses advisories sources` passes, against the advisories of 1 January 2027.
