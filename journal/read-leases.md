@@ -70,7 +70,7 @@ Both breaches of the assumption give a stale answer, and so does each of these:
 | catching up doesn't wait | |
 | a store's answer hides what the node has vouched for | |
 
-The simulator's drawn scenarios run with `read-leases always`, and a frozen machine's clock stops. `--read-leases` aims faults at a group, and looks into the members after each upload.
+Two in three of the simulator's drawn scenarios run with `read-leases always`, and a frozen machine's clock stops. `--read-leases` aims faults at a group, and looks into the members after each upload.
 
 Each planted lapse is found within two seeds. The first attempt at late grants froze the members at a random moment, and missed its lapse in 24 tries, so it now holds the renewal at the ledger's check.
 
@@ -96,3 +96,7 @@ The last column is measured for the HEAD, and computed for the puts: that machin
 ## What is left
 
 A scan forgets an old committee without waiting for its promises. That matters only if the switch, the scan and a write all fit in one lease, and no node of the new committee has ever promised.
+
+Listings still take one transaction, to find their bucket. The [statement for names](reads-by-name.md) could give them that and a commit to read since.
+
+Latency and HEADs a second have yet to be timed on a quiet machine. With 32 clients, a debug build spent 1.5 ms of processor time on a HEAD, half of it in the gateway.

@@ -169,8 +169,8 @@ impl Scenario {
                 // Mostly none, since it would hide a deletion that should not have been decided.
                 delete_after: one_of(&[Duration::ZERO, Duration::ZERO, dead_after]),
                 auto_epoch,
-                // So fleets of nine have a group.
-                read_leases: ReadLeases::Always,
+                // By default no fleet of this size has a group.
+                read_leases: one_of(&[ReadLeases::Always, ReadLeases::Always, ReadLeases::Auto]),
                 // From a lease or an extent at a time.
                 page_size: one_of(&[
                     PageSize(1),

@@ -103,7 +103,7 @@ impl Faults {
             // Its marks are lost, so to the ledger it is an old disk.
             Kind::Rollback if random_bool(0.25) => self.rot_identity(victim, term).await,
             Kind::Rollback => {
-                let old = self.snapshots.borrow_mut().remove(&name);
+                let old = self.snapshots.borrow_mut().remove(&name).map(|(disk, _)| disk);
                 self.swap_disk(victim, old, term).await;
             }
             Kind::Rot => self.rot(victim, term).await,

@@ -44,8 +44,8 @@ pub struct Faults {
     passing: Group,
     lasting: Group,
     losses: Losses,
-    /// An old copy of some nodes' disks.
-    snapshots: RefCell<BTreeMap<String, MemoryDisk>>,
+    /// An old copy of some nodes' disks, and when it was taken.
+    snapshots: RefCell<BTreeMap<String, (MemoryDisk, f64)>>,
     /// When the faults of minutes that have been drawn so far will have ended.
     long_until: Cell<f64>,
     /// While somebody holds this, no fault is dealt.
@@ -307,7 +307,7 @@ impl Faults {
         let mut snapshots = self.snapshots.borrow_mut();
         snapshots.retain(|name, _| self.cluster.server(name).is_some());
         if !node.has_fault(effects::needs_disk) {
-            snapshots.insert(node.name().into(), node.machine.disk.copy());
+            snapshots.insert(node.name().into(), (node.machine.disk.copy(), now()));
         }
     }
 

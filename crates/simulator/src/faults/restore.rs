@@ -225,11 +225,10 @@ impl Faults {
         // The rebuild never saw the disks that these had before, which would rightly be turned away.
         self.snapshots.borrow_mut().retain(|it, _| !report.empty_nodes.contains(it));
         // The same goes for a copy that may be of an earlier disk than the one that was scanned.
-        let is_swapped =
-            |it: Rc<Server>| it.had_after(Kind::Wipe, 0.0) || it.had_after(Kind::Rollback, 0.0);
-        self.snapshots
-            .borrow_mut()
-            .retain(|it, _| !self.cluster.server(it).is_some_and(is_swapped));
+        self.snapshots.borrow_mut().retain(|name, &mut (_, taken)| {
+            let had = |kind| cluster.server(name).is_some_and(|it| it.had_after(kind, taken));
+            !had(Kind::Wipe) && !had(Kind::Rollback)
+        });
         cluster.truth.note_recovery(cluster);
         tracing::info!("healed: the ledger is recovered");
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
