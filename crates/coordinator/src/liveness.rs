@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledger::{Commits, Prefetch, Txn};
 use protocol::{
     CommitNumber, Incarnation, NodeId, RpcError,
@@ -145,6 +146,19 @@ impl Preread {
 impl Coordinator {
     pub(crate) async fn preread_liveness(&self) -> Preread {
         Preread(if self.has_large_fleet() { self.read_liveness().await.ok() } else { None })
+    }
+
+    /// The record as of some moment in this call, for an operator. This coordinator's own copy is up
+    /// to a heartbeat old, so whoever went by that would see a node fail, heal and fail again as
+    /// the coordinators took turns to answer.
+    pub(crate) async fn current_liveness(&self) -> Result<Arc<Liveness>, RpcError> {
+        let version =
+            self.ledger.transact(vec![prefetch_version()], |txn| read_version(txn).boxed()).await?;
+        match self.liveness() {
+            own if own.version == version => Ok(own),
+            // With every connection for reading taken, `status` is needed most.
+            own => Ok(self.read_liveness().await.map_or(own, Arc::new)),
+        }
     }
 
     /// Takes no lock, and so proves nothing.

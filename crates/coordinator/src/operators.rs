@@ -148,7 +148,8 @@ impl Coordinator {
             let snapshot = self.snapshot().await?;
             let (before, names) = (snapshot.fleet.clone(), call.1.names.clone());
             let guard = Guard::of(&call);
-            let allowed = may_retire(snapshot, &names, &self.liveness().evidence).await;
+            let allowed =
+                may_retire(snapshot, &names, &self.current_liveness().await?.evidence).await;
             let retired = self.ledger.transact(guard.prefetches(), move |txn| {
                 Box::pin(async move {
                     if !txn.fleet().may_use_plan_of(&before) {
@@ -171,25 +172,35 @@ impl Coordinator {
     pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
         // The cache's time may be one that nodes were told before the command came.
         let asked = self.ledger.decide(|txn| Ok(txn.now())).await?;
-        let liveness = self.await_heartbeats(&call.1, asked).await;
+        let heard = self.await_heartbeats(&call.1, asked).await?;
         let maintain = move |txn: &mut Txn, Maintain { names, seconds }| {
             let (time, now) = (Duration::from_secs(seconds), txn.now());
-            txn.fleet_mut().set_maintenance(&names, time, &liveness.evidence, asked, now)
+            txn.fleet_mut().set_maintenance(&names, time, &heard?.evidence, asked, now)
         };
         self.apply_command(call, maintain).await
     }
 
-    /// Waits for as long as more heartbeats could make the nodes that have answered enough.
-    async fn await_heartbeats(&self, command: &Maintain, asked: Duration) -> Arc<Liveness> {
+    /// Waits for as long as more heartbeats could make the nodes that have answered enough. It gives
+    /// the refusal if none could.
+    async fn await_heartbeats(
+        &self,
+        command: &Maintain,
+        asked: Duration,
+    ) -> Result<Result<Arc<Liveness>, RpcError>, RpcError> {
         let began = tokio::time::Instant::now();
         loop {
-            let (fleet, liveness) = (self.fleet(), self.liveness());
+            let liveness = self.current_liveness().await?;
+            let fleet = self.fleet();
             let nodes = fleet.find_all(&command.names).unwrap_or_default();
-            let may_go =
-                |asked| fleet.margin_in_maintenance(&nodes, &liveness.evidence, asked) >= 0;
-            let is_settled = nodes.is_empty() || may_go(Some(asked)) || !may_go(None);
-            if command.seconds == 0 || is_settled || began.elapsed() > HEARTBEATS_WITHIN {
-                return liveness;
+            if command.seconds == 0 || nodes.is_empty() {
+                return Ok(Ok(liveness));
+            }
+            let check = |asked| fleet.check_maintenance(&nodes, &liveness.evidence, asked);
+            if let Err(refusal) = check(None) {
+                return Ok(Err(refusal));
+            }
+            if check(Some(asked)).is_ok() || began.elapsed() > HEARTBEATS_WITHIN {
+                return Ok(Ok(liveness));
             }
             tokio::time::sleep(fleet.settings.heartbeat() / 4).await;
         }

@@ -6,7 +6,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{join_all, try_join},
+};
 use ledger::{LedgerCache, Txn};
 use protocol::{
     Epoch, RpcError,
@@ -114,21 +117,21 @@ impl Coordinator {
     /// It has all that was committed before this call.
     pub(crate) async fn snapshot(&self) -> Result<Snapshot, RpcError> {
         let told = self.ledger.transact(vec![told::prefetch()], |txn| told::read(txn).boxed());
-        self.snapshot_with(told.await?)
+        let (told, liveness) = try_join(told.err_into(), self.current_liveness()).await?;
+        self.snapshot_with(told, &liveness)
     }
 
     /// The same, with the newest figures of the disks, which the next change will then go by.
     pub(crate) async fn snapshot_to_tell(&self) -> Result<Snapshot, RpcError> {
-        let (bytes, seeks) =
-            self.liveness().vitals.iter().map(|it| (it.disk_rate, it.seek_rate)).unzip();
+        let liveness = self.current_liveness().await?;
+        let (bytes, seeks) = liveness.vitals.iter().map(|it| (it.disk_rate, it.seek_rate)).unzip();
         let rates = DiskRates { bytes, seeks };
         let told = self.ledger.transact(vec![], |txn| told::record(txn, rates).boxed());
-        self.snapshot_with(told.await?)
+        self.snapshot_with(told.await?, &liveness)
     }
 
-    fn snapshot_with(&self, told: DiskRates) -> Result<Snapshot, RpcError> {
-        let liveness = self.liveness();
-        self.with_cache(|cache| Snapshot::of(cache, &liveness).going_by(told))
+    fn snapshot_with(&self, told: DiskRates, liveness: &Liveness) -> Result<Snapshot, RpcError> {
+        self.with_cache(|cache| Snapshot::of(cache, liveness).going_by(told))
     }
 
     /// A node whose machine refuses a connection is not just cut off, so it may be replaced even

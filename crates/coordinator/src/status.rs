@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{LedgerCache, LedgerSummary};
+use ledger::LedgerSummary;
 use protocol::{
     NodeId, RpcError, Space,
     fleet::{Blocker, Change, Fleet, Member},
@@ -23,9 +23,9 @@ fn vitals<'a>(liveness: &'a Liveness) -> impl Fn(NodeId) -> Option<&'a Vitals> {
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, RpcError> {
-        let (summary, this) = (self.current(LedgerCache::summary).await?, self.clone());
+        let liveness = self.current_liveness().await?;
+        let (summary, this) = (self.ledger.cache().summary(), self.clone());
         let look = move || {
-            let liveness = this.liveness();
             let status = status(&summary, &liveness, this.progress(&summary, &liveness));
             let usage = space::usage(&summary, &liveness);
             (status, summary.view().clone(), usage, summary.now(), liveness)

@@ -32,14 +32,8 @@ impl Fleet {
             return Err(RpcError::invalid("maintenance lasts a day at most; retire them instead"));
         }
         let nodes = self.find_all(names)?;
-        let margin = self.margin_in_maintenance(&nodes, evidence, Some(asked));
-        if margin < 0 && !time.is_zero() {
-            let f = self.code.tolerance() as i64;
-            return Err(RpcError::Invalid(format!(
-                "with those that have failed, don't answer, are catching up or are in maintenance, \
-                 {} shards would be away where at most {f} may be; take fewer nodes at a time",
-                f - margin
-            )));
+        if !time.is_zero() {
+            self.check_maintenance(&nodes, evidence, Some(asked))?;
         }
         for node in nodes {
             self.members[node.index()].maintenance_until = (!time.is_zero()).then_some(now + time);
@@ -47,19 +41,28 @@ impl Fleet {
         Ok(())
     }
 
-    /// What is left once these nodes are away too. A frozen node looks like any other for a while, so
-    /// only those count that have sent a heartbeat since they were `asked`.
-    pub fn margin_in_maintenance(
+    /// Fails if over f shards would be away with these nodes. A frozen node looks like any other for
+    /// a while, so only those count that have sent a heartbeat since they were `asked`.
+    pub fn check_maintenance(
         &self,
         nodes: &BTreeSet<NodeId>,
         evidence: &Evidence,
         asked: Option<Duration>,
-    ) -> i64 {
-        self.margin_by(evidence, |node| {
+    ) -> Result<(), RpcError> {
+        let margin = self.margin_by(evidence, |node| {
             nodes.contains(&node)
                 || self.member(node).is_in_maintenance()
                 || evidence.word_of(node).map(|it| it.sent_after) < asked
-        })
+        });
+        if margin >= 0 {
+            return Ok(());
+        }
+        let f = self.code.tolerance() as i64;
+        Err(RpcError::Invalid(format!(
+            "with those that have failed, don't answer, are catching up or are in maintenance, \
+             {} shards would be away where at most {f} may be; take fewer nodes at a time",
+            f - margin
+        )))
     }
 
     pub fn expire_maintenance(&mut self, now: Duration) {

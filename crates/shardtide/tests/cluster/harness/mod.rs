@@ -205,9 +205,15 @@ impl Cluster {
         }
     }
 
+    /// A rare failure may not come again, so the processes' logs are kept too.
     fn explain(&self) {
         eprintln!("{}", self.run("status").stdout);
+        let kept =
+            Path::new(env!("CARGO_TARGET_TMPDIR")).join(self.root.path().file_name().unwrap());
+        fs::create_dir_all(&kept).ok();
+        eprintln!("The whole logs are in {}.", kept.display());
         for log in files(&self.path("cluster/logs")) {
+            fs::copy(&log, kept.join(log.file_name().unwrap())).ok();
             let text = fs::read_to_string(&log).unwrap_or_default();
             let trouble: Vec<_> = text.lines().filter(|line| !line.contains(" INFO ")).collect();
             for line in &trouble[trouble.len().saturating_sub(3)..] {
