@@ -79,7 +79,10 @@ class Plan:
 
     def cost(self, job: Job) -> Cost:
         """A test that is newer than the record is taken to be among the heavier of its kind."""
-        guess = Cost(40, 40) if has_cluster(job) or is_computing(job) else Cost(5, 3)
+        guess = Cost(40, 40) if has_cluster(job) else Cost(5, 3)
+        if is_computing(job):
+            # The judged tests wait for the last of these, which must not be one that runs dozens of seeds in turn.
+            guess = Cost(300, 400 if job.suite.startswith("simulator/") else 300)
         return self.recorded.get((job.suite, job.name), guess)
 
     def lane(self, job: Job) -> Lane:
@@ -103,7 +106,10 @@ class Plan:
 
     def seconds(self, job: Job) -> float:
         cost = self.cost(job)
-        return cost.cpu_seconds / self.weight(job) if is_computing(job) else cost.seconds
+        if not is_computing(job):
+            return cost.seconds
+        # One seed can't be shared between cores.
+        return max(cost.cpu_seconds / self.weight(job), min(cost.seconds, cost.cpu_seconds))
 
     def launch(self, job: Job) -> Launch:
         # It tells "never" from "not yet", on a crowded machine too.
@@ -143,7 +149,7 @@ class Schedule:
             self.queues[self.plan.lane(job)].append(job)
         for lane in Lane.DISK, Lane.TIMED:
             self.queues[lane].sort(key=lambda job: (not is_judged(job), -self.plan.cost(job).seconds))
-        self.queues[Lane.COMPUTING].sort(key=lambda job: (job.suite != "check", -self.plan.cost(job).cpu_seconds))
+        self.queues[Lane.COMPUTING].sort(key=lambda job: (job.suite != "check", -self.plan.seconds(job)))
 
     def is_done(self) -> bool:
         return not any(self.queues.values()) and not any(self.running.values())
