@@ -14,6 +14,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [quota-1](quota-1.md) | open | A quota refuses a vendor's rerun of a saved put | `scripts/repros quota-1` | |
 | [quota-2](quota-2.md) | open | A quota refuses a new cut that fits, and keeps its parts | `scripts/repros quota-2` | |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
+| [sign-on-1](sign-on-1.md) | open | An old ID token gives back a group that was taken away | `scripts/repros sign-on-1` | |
+| [sign-on-2](sign-on-2.md) | open | A transfer outlives a session that a new client has ended | `scripts/repros sign-on-2` | |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | | | **Open, with a test that is expected to fail** | | |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
