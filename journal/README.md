@@ -170,6 +170,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
 - [separate-machines](separate-machines.md): the questions about 0.2 that one machine can't answer, and the runs that did.
 - [where-time-goes](where-time-goes.md): a change on 500 machines, phase by phase, beside its limit.
+- [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns.
 - [after-the-redesigns](after-the-redesigns.md): the main job timed with the new upload path, pacing, leases and encryption.
 - [attacks-on-version-13](attacks-on-version-13.md): what independent tests found in the new order of uploads, the mirror and catching up.
 - [attacks-on-the-upload-path](attacks-on-the-upload-path.md): what an independent test found in late certification, detours and read leases.
