@@ -86,7 +86,18 @@ Stand-ins for nodes have to answer `StoreKeys`, or no edit is ever confirmed. Th
 
 ### Hashing once
 
-The trailer has the chaining values, but uploads and whole reads still hash the stream a second time for the content ID, in `client/content_hash.rs`.
+**The commit "Hash a blob's bytes once" has never been compiled or run.** It changes no stored format.
+
+A [`Stretch`](../crates/protocol/src/subtrees/stretch.rs) is the hash of some of a blob's bytes, and stretches that meet can be joined. A stripe's job hashes its blocks once, for the trailer and for its stretch, and the last stripe's job joins them all into the ID.
+A part's subtrees come from its stretch too. A whole read makes a stretch of each frame from the values that it has just verified. So the thread that hashed each stream is gone.
+A stripe that is plain, or doesn't lie at a multiple of 64 KiB, is hashed twice, but side by side with the others. That goes for all stripes after a short one.
+
+To go on:
+
+1. Build it, and run `protocol`'s unit tests, `bad_memory::`, `resuming::`, the tests of parts and the simulator.
+2. A wrong ID is now found only when the last stripe has its number and its slot. Check that those are given back.
+3. A bit that flips between a frame's check and its sending no longer fails a whole read. Ranges never had that check.
+4. Time it. The trial that left the second pass out saved 0.5 CPU seconds a GB up, and 0.2 down.
 
 ### Old blobs
 

@@ -12,14 +12,11 @@ use crate::memory::MemoryPermit;
 /// No stripe is cut shorter than this. Buffers are multiples of it, so they end where blocks do.
 pub const LEAST_BYTES: usize = 64 << 10;
 
-/// The hash of the whole upload takes a buffer at a time, so it ends this far behind.
 const LONGEST_BUFFER: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Filling {
     closed: Vec<Bytes>,
-    /// How many of those [`newly_closed`](Filling::newly_closed) has given.
-    given: usize,
     open: Vec<u8>,
     len: usize,
     /// Of the bytes as they arrived.
@@ -70,15 +67,10 @@ impl Filling {
         }
     }
 
-    pub fn close_buffer(&mut self) {
+    fn close_buffer(&mut self) {
         if !self.open.is_empty() {
             self.closed.push(std::mem::take(&mut self.open).into());
         }
-    }
-
-    /// The buffers that have been closed since this was last called.
-    pub fn newly_closed(&mut self) -> &[Bytes] {
-        &self.closed[std::mem::replace(&mut self.given, self.closed.len())..]
     }
 
     pub fn into_buffers(mut self) -> (Vec<Bytes>, Fold) {
@@ -95,17 +87,14 @@ mod tests {
     #[test]
     fn it_gives_each_byte_once_and_has_little_spare_room() {
         let (pool, mut filling) = (Pool::new(1), Filling::default());
-        let (mut whole, mut given) = (vec![], vec![]);
+        let mut whole = vec![];
         for len in [1, LEAST_BYTES - 1, 0, LEAST_BYTES, 70_001, 9 << 20, 3, 2 << 20] {
             let piece = Vec::from_iter((whole.len()..).take(len).map(|at| (at % 251) as u8));
             filling.push(&piece, Fold::of(&piece), pool.try_take(0).unwrap());
             whole.extend(piece);
-            given.extend(filling.newly_closed().concat());
             assert!(filling.open.capacity() <= LEAST_BYTES + whole.len() / 8);
         }
-        filling.close_buffer();
-        given.extend(filling.newly_closed().concat());
-        assert!(given == whole && filling.len() == whole.len());
+        assert_eq!(filling.len(), whole.len());
         let (buffers, fold) = filling.into_buffers();
         assert!(buffers.concat() == whole && fold == Fold::of(&whole));
     }

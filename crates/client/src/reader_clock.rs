@@ -32,13 +32,6 @@ impl ReaderClock {
         self.began.elapsed().saturating_sub(self.gateways)
     }
 
-    /// For a wait that is not the reader's fault.
-    pub async fn await_gateway<T>(&mut self, work: impl Future<Output = T>) -> T {
-        let (began, outcome) = (Instant::now(), work.await);
-        self.gateways += began.elapsed();
-        outcome
-    }
-
     /// Afterwards it goes to the back of the queue for a processor, to see how long that is.
     pub async fn await_reader<T>(&mut self, room: impl Future<Output = T>) -> T {
         self.await_then_sample(room, yield_now()).await

@@ -77,7 +77,7 @@ impl Client {
             None,
         )?;
         upload.write(body.clone()).await?;
-        let (claim, saving) = upload.save_rest().await?;
+        let (claim, saving, _) = upload.save_rest().await?;
         let piece = DescribePiece { upload: claim.id, stripes: saving.certified().await?.ids() };
         if self.read_stripes(&self.call_with_retries(&piece).await?).await? != body {
             return Err(Error::unavailable(Cause::Nodes, "a piece was read back with other bytes"));

@@ -4,6 +4,8 @@
 //! subtrees, so a few hashes stand for all its bytes, and the parts' hashes merge into the ID.
 //! A chunk that two parts share is in neither's subtrees, and has to be hashed when they are joined.
 
+pub mod stretch;
+
 use std::ops::Range;
 
 use blake3::{

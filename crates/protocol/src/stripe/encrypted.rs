@@ -12,17 +12,18 @@
 
 use std::borrow::Cow;
 
-use blake3::hazmat::{ChainingValue, HasherExt};
+use blake3::hazmat::ChainingValue;
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use erasure::{Fold, Miscoded, Payload, WorkerPool};
 
 use super::{BLOCK, Damaged, Sealed, Tree, len_of};
 use crate::{
-    Root, StripeId, StripeNumber, Volume,
+    Root, Stretch, StripeId, StripeNumber, Volume,
     cipher::{Cipher, Tag},
     encoding,
     keys::{DataKey, KeyId, MissingKey},
+    subtrees::stretch::value_of,
 };
 
 /// Ends the root. That of a plain stripe ends so once in 2^64.
@@ -81,9 +82,7 @@ impl Place {
     /// Of the data in one block of the body, unless that has only the manifest.
     fn value(self, index: usize, block: &[u8]) -> Option<ChainingValue> {
         let len = self.data_len.checked_sub(index * BLOCK).filter(|&len| len > 0)?;
-        let mut hasher = blake3::Hasher::new();
-        hasher.set_input_offset(self.offset + (index * BLOCK) as u64);
-        Some(hasher.update(&block[..len.min(block.len())]).finalize_non_root())
+        Some(value_of(self.offset + (index * BLOCK) as u64, &block[..len.min(block.len())]))
     }
 }
 
@@ -92,15 +91,14 @@ impl Place {
 struct Run {
     ciphertext: Vec<u8>,
     entries: Vec<u8>,
-    values: Vec<ChainingValue>,
     fold: Fold,
     plain_fold: Fold,
 }
 
 impl Run {
     /// Nobody would notice a bit that flipped inside the cipher, until the blob was read. So each block
-    /// is decrypted again once its fold and its CRC have been taken, and that is what is hashed.
-    fn encrypt(cipher: &Cipher, place: Place, first: usize, blocks: &[Cow<[u8]>]) -> Option<Run> {
+    /// is decrypted again once its fold and its CRC have been taken.
+    fn encrypt(cipher: &Cipher, first: usize, blocks: &[Cow<[u8]>]) -> Option<Run> {
         let ciphertext = Vec::with_capacity(blocks.iter().map(|it| it.len()).sum());
         let (mut run, mut again) = (Run { ciphertext, ..Run::default() }, vec![0; blocks[0].len()]);
         for (index, block) in (first..).zip(blocks) {
@@ -112,7 +110,6 @@ impl Run {
             run.entries.extend(checksum(ciphertext).into_iter().chain(tag));
             let tag = run.entries.last_chunk().expect("it was just added");
             cipher.decrypt_to(index as u64, ciphertext, tag, again).then_some(())?;
-            run.values.extend(place.value(index, again));
             run.plain_fold ^= Fold::of(again).at(index * BLOCK);
         }
         Some(run)
@@ -123,26 +120,23 @@ pub fn seal(
     body: &[Bytes],
     arrived: Fold,
     data_len: u32,
-    offset: u64,
+    (offset, values): (u64, Vec<ChainingValue>),
     key: &DataKey,
 ) -> Result<Sealed, Miscoded> {
-    // Elsewhere its blocks would be no subtrees of the blob's hash.
-    let offset = if offset.is_multiple_of(BLOCK as u64) { offset } else { 0 };
     let salt = key.salt(&encoding::encode(&(arrived, data_len, offset)));
-    let (cipher, place) =
-        (key.cipher(PURPOSE, &salt), Place { offset, data_len: data_len as usize });
+    let cipher = key.cipher(PURPOSE, &salt);
     let (body_len, blocks) = (len_of(body), body.runs(BLOCK));
     let jobs = (0..).step_by(BLOCKS_A_JOB).zip(blocks.chunks(BLOCKS_A_JOB));
     let runs = WorkerPool::hurrying(body_len as usize)
-        .map(jobs, |(first, blocks)| Run::encrypt(&cipher, place, first, blocks));
+        .map(jobs, |(first, blocks)| Run::encrypt(&cipher, first, blocks));
 
     let (mut payload, mut fold, mut plain_fold) = (vec![], Fold::default(), Fold::default());
-    let (mut trailer, mut values) = (salt.to_vec(), offset.to_le_bytes().to_vec());
+    let (mut trailer, mut values) =
+        (salt.to_vec(), [&offset.to_le_bytes(), values.as_flattened()].concat());
     for run in runs {
         let run = run.ok_or(Miscoded)?;
         payload.push(Bytes::from(run.ciphertext));
         trailer.extend(run.entries);
-        values.extend(run.values.as_flattened());
         (fold, plain_fold) = (fold ^ run.fold, plain_fold ^ run.plain_fold);
     }
     let tag = cipher.encrypt(NUMBER_OF_VALUES, &mut values);
@@ -185,6 +179,18 @@ impl<'a> Decryptor<'a> {
         let (offset, values) = values.split_first_chunk().expect("its length was checked");
         let place = Place { offset: u64::from_le_bytes(*offset), data_len };
         Ok(Decryptor { trailer, body_len, cipher, place, values: values.as_chunks().0.to_vec() })
+    }
+
+    /// Takes data that [`Decryptor::decrypt`] has given, from `start` on. It hashes next to none of that
+    /// again, if the stripe was made for the `offset` at which it lies.
+    pub fn stretch(&self, offset: u64, start: usize, data: &[u8]) -> Stretch {
+        if offset != self.place.offset || !start.is_multiple_of(BLOCK) {
+            return Stretch::of(offset + start as u64, data);
+        }
+        let mut stretch = Stretch::at(offset + start as u64);
+        let blocks = data.chunks(BLOCK).zip(&self.values[start / BLOCK..]);
+        blocks.for_each(|(block, &value)| stretch.push_hashed(block, value));
+        stretch
     }
 
     /// Decrypts and verifies whole blocks of the body, the first of which lies at `start`.

@@ -3,7 +3,7 @@ use erasure::Code;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{ContentId, Manifest, Stripe, keys::Rank};
+use crate::{ContentId, Hashed, Manifest, Stripe, keys::Rank};
 
 const ID: StripeId = StripeId { volume: Volume(0), number: StripeNumber(0) };
 
@@ -21,7 +21,7 @@ fn manifest() -> Manifest {
 
 fn sealed(data: &[u8], manifest: Option<&Manifest>, offset: u64) -> Sealed {
     let buffers = data.chunks(50_001).map(Bytes::copy_from_slice).collect();
-    Sealed::encrypted(buffers, Fold::of(data), manifest, offset, &key(1)).unwrap()
+    Hashed::new(buffers, Fold::of(data), offset).0.seal(manifest, Some(&key(1))).unwrap()
 }
 
 fn decrypted(stripe: &Stripe, payload: &[u8]) -> Result<Vec<u8>, Damaged> {
@@ -65,7 +65,7 @@ proptest! {
             Bytes::from(bytes)
         };
         prop_assert!(is_encoded(&sealed(&data, None, 0)));
-        prop_assert!(Sealed::encrypted(vec![flipped(&data)], Fold::of(&data), None, 0, &key(1)).is_err());
+        prop_assert!(Hashed::new(vec![flipped(&data)], Fold::of(&data), 0).0.seal(None, Some(&key(1))).is_err());
         for place in 0..3 {
             let mut late = sealed(&data, None, 0);
             match late.payload.get_mut(place) {
@@ -133,6 +133,26 @@ fn the_chaining_values_of_a_blobs_stripes_merge_into_its_id() {
         (merge_subtrees_root(&left, &last[1], Mode::Hash), last.len()),
         (blake3::hash(&blob), 2)
     );
+}
+
+/// The wrong bytes show whether they have been hashed.
+#[test]
+fn a_read_takes_the_trailers_values_only_where_the_stripe_was_meant_to_lie() {
+    let (blob, offset) = (data(4 * BLOCK), BLOCK as u64);
+    let id_with = |made_for, given: &[u8]| {
+        let sealed = sealed(&blob[BLOCK..], None, made_for);
+        let tree = Tree::verified(&sealed.named(ID), sealed.payload().last().unwrap()).unwrap();
+        let mut all = Stretch::at(0);
+        all.push(&blob[..BLOCK]);
+        all.append(Decryptor::new(&tree, &key(1)).unwrap().stretch(offset, 0, given));
+        all.content_id().0
+    };
+    let (right, wrong) = (*blake3::hash(&blob).as_bytes(), vec![0; 3 * BLOCK]);
+    assert_eq!(
+        [id_with(offset, &wrong), id_with(0, &blob[BLOCK..]), id_with(7, &blob[BLOCK..])],
+        [right; 3]
+    );
+    assert_ne!(id_with(2 * offset, &wrong), right);
 }
 
 #[test]
