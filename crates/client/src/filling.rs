@@ -12,6 +12,7 @@ use crate::memory::MemoryPermit;
 /// No stripe is cut shorter than this. Buffers are multiples of it, so they end where blocks do.
 pub const LEAST_BYTES: usize = 64 << 10;
 
+/// One job encrypts a buffer.
 const LONGEST_BUFFER: usize = 1 << 20;
 
 #[derive(Default)]

@@ -10,10 +10,8 @@
 //! CRC is of the ciphertext, for those who have no key. The chaining values are BLAKE3's for the blocks of
 //! the data, as if that lay at the offset in its blob. If it does, they merge into the content ID.
 
-use std::borrow::Cow;
-
 use blake3::hazmat::ChainingValue;
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use erasure::{Fold, Miscoded, Payload, WorkerPool};
 
@@ -37,8 +35,8 @@ const ENTRY_LEN: usize = CRC_LEN + size_of::<Tag>();
 /// The blocks have their indexes.
 const NUMBER_OF_VALUES: u64 = u64::MAX;
 
-/// One job encrypts so many into one buffer.
-const BLOCKS_A_JOB: usize = 16;
+/// The most that one job encrypts.
+const JOB: usize = 16 * BLOCK;
 
 const PURPOSE: &str = "shardtide 1 stripe key";
 
@@ -86,72 +84,153 @@ impl Place {
     }
 }
 
-/// Some blocks that follow each other. Their folds are as of their place in the body.
+/// Of some blocks that have been encrypted. Their folds are as of their place in the body.
 #[derive(Default)]
 struct Run {
-    ciphertext: Vec<u8>,
     entries: Vec<u8>,
     fold: Fold,
     plain_fold: Fold,
+    /// Where a block is decrypted again.
+    scratch: Vec<u8>,
 }
 
 impl Run {
     /// Nobody would notice a bit that flipped inside the cipher, until the blob was read. So each block
     /// is decrypted again once its fold and its CRC have been taken.
-    fn encrypt(cipher: &Cipher, first: usize, blocks: &[Cow<[u8]>]) -> Option<Run> {
-        let ciphertext = Vec::with_capacity(blocks.iter().map(|it| it.len()).sum());
-        let (mut run, mut again) = (Run { ciphertext, ..Run::default() }, vec![0; blocks[0].len()]);
-        for (index, block) in (first..).zip(blocks) {
-            let start = run.ciphertext.len();
-            run.ciphertext.extend_from_slice(block);
-            let (ciphertext, again) = (&mut run.ciphertext[start..], &mut again[..block.len()]);
-            let tag = cipher.encrypt(index as u64, ciphertext);
-            run.fold ^= Fold::of(ciphertext).at(index * BLOCK);
-            run.entries.extend(checksum(ciphertext).into_iter().chain(tag));
-            let tag = run.entries.last_chunk().expect("it was just added");
-            cipher.decrypt_to(index as u64, ciphertext, tag, again).then_some(())?;
-            run.plain_fold ^= Fold::of(again).at(index * BLOCK);
-        }
-        Some(run)
+    fn encrypt(&mut self, cipher: &Cipher, index: usize, block: &mut [u8]) -> Result<(), Miscoded> {
+        let tag = cipher.encrypt(index as u64, block);
+        self.fold ^= Fold::of(block).at(index * BLOCK);
+        self.entries.extend(checksum(block).into_iter().chain(tag));
+        let tag = self.entries.last_chunk().expect("it was just added");
+        self.scratch.resize(block.len(), 0);
+        let opens = cipher.decrypt_to(index as u64, block, tag, &mut self.scratch);
+        self.plain_fold ^= Fold::of(&self.scratch).at(index * BLOCK);
+        opens.then_some(()).ok_or(Miscoded)
+    }
+
+    fn append(&mut self, next: Run) {
+        self.entries.extend(next.entries);
+        self.fold ^= next.fold;
+        self.plain_fold ^= next.plain_fold;
     }
 }
 
-pub fn seal(
-    body: &[Bytes],
-    arrived: Fold,
-    data_len: u32,
-    (offset, values): (u64, Vec<ChainingValue>),
-    key: &DataKey,
-) -> Result<Sealed, Miscoded> {
-    let salt = key.salt(&encoding::encode(&(arrived, data_len, offset)));
-    let cipher = key.cipher(PURPOSE, &salt);
-    let (body_len, blocks) = (len_of(body), body.runs(BLOCK));
-    let jobs = (0..).step_by(BLOCKS_A_JOB).zip(blocks.chunks(BLOCKS_A_JOB));
-    let runs = WorkerPool::hurrying(body_len as usize)
-        .map(jobs, |(first, blocks)| Run::encrypt(&cipher, first, blocks));
+/// The hashes of some blocks of the data.
+struct Hashes {
+    values: Vec<ChainingValue>,
+    stretch: Stretch,
+}
 
-    let (mut payload, mut fold, mut plain_fold) = (vec![], Fold::default(), Fold::default());
-    let (mut trailer, mut values) =
-        (salt.to_vec(), [&offset.to_le_bytes(), values.as_flattened()].concat());
-    for run in runs {
-        let run = run.ok_or(Miscoded)?;
-        payload.push(Bytes::from(run.ciphertext));
-        trailer.extend(run.entries);
-        (fold, plain_fold) = (fold ^ run.fold, plain_fold ^ run.plain_fold);
+impl Hashes {
+    fn at(offset: u64) -> Hashes {
+        Hashes { values: vec![], stretch: Stretch::at(offset) }
     }
-    let tag = cipher.encrypt(NUMBER_OF_VALUES, &mut values);
-    trailer.extend(values.into_iter().chain(tag));
-    fold ^= Fold::of(&trailer).at(body_len as usize);
-    let manifest_len = body_len - data_len;
-    let root = root_of(data_len, manifest_len, &trailer, key.id());
-    let trailer = Bytes::from(trailer);
-    payload.push(trailer.clone());
-    let sealed = Sealed { payload, fold, root, data_len, manifest_len };
 
-    // A reader makes the stripe's key anew, from the salt as it is stored.
-    let stripe = sealed.named(StripeId { volume: Volume(0), number: StripeNumber(0) });
-    let opens = Tree::verified(&stripe, &trailer).is_ok_and(|it| Decryptor::new(&it, key).is_ok());
-    if opens && plain_fold == arrived { Ok(sealed) } else { Err(Miscoded) }
+    fn push(&mut self, place: Place, index: usize, block: &[u8]) {
+        if let Some(value) = place.value(index, block) {
+            self.values.push(value);
+            self.stretch.push_hashed(block, value);
+        }
+    }
+
+    fn append(&mut self, next: Hashes) {
+        self.values.extend(next.values);
+        self.stretch.append(next.stretch);
+    }
+}
+
+/// Buffers of whole blocks, and the rest. As a rule they are the same buffers, so nothing is copied.
+fn in_blocks(data: Vec<Bytes>) -> (Vec<BytesMut>, BytesMut) {
+    let mut buffers = match data.iter().rev().skip(1).all(|it| it.len().is_multiple_of(BLOCK)) {
+        true => Vec::from_iter(data.into_iter().map(BytesMut::from)),
+        false => data.runs(JOB).iter().map(|it| BytesMut::from(&it[..])).collect(),
+    };
+    let rest = buffers.last_mut().map(|last| last.split_off(last.len() / BLOCK * BLOCK));
+    buffers.retain(|it| !it.is_empty());
+    (buffers, rest.unwrap_or_default())
+}
+
+/// A stripe whose data is encrypted, but for the block that a manifest would share.
+pub struct Sealing<'a> {
+    key: &'a DataKey,
+    salt: [u8; SALT_LEN],
+    cipher: Cipher,
+    place: Place,
+    arrived: Fold,
+    values: Vec<ChainingValue>,
+    encrypted: Vec<BytesMut>,
+    run: Run,
+    rest: BytesMut,
+}
+
+impl<'a> Sealing<'a> {
+    /// Each block comes from memory once. It is hashed and encrypted where it lies, while it is in the cache.
+    pub fn begin(
+        data: Vec<Bytes>,
+        arrived: Fold,
+        offset: u64,
+        key: &'a DataKey,
+    ) -> Result<(Sealing<'a>, Stretch), Miscoded> {
+        let data_len = len_of(&data) as usize;
+        // Elsewhere its blocks are no subtrees of the blob's hash, and so are hashed twice.
+        let taken = if offset.is_multiple_of(BLOCK as u64) { offset } else { 0 };
+        let salt = key.salt(&encoding::encode(&(arrived, data_len, taken)));
+        let (cipher, place) = (key.cipher(PURPOSE, &salt), Place { offset: taken, data_len });
+        let ((mut encrypted, rest), mut whole) = (in_blocks(data), 0);
+        let jobs = encrypted.iter_mut().flat_map(|it| it.chunks_mut(JOB)).map(|job| {
+            whole += job.len();
+            (whole - job.len(), job)
+        });
+        let done = WorkerPool::hurrying(data_len).map(jobs, |(start, job)| {
+            let (mut run, mut hashes) = (Run::default(), Hashes::at(offset + start as u64));
+            for (index, block) in (start / BLOCK..).zip(job.chunks_mut(BLOCK)) {
+                hashes.push(place, index, block);
+                run.encrypt(&cipher, index, block)?;
+            }
+            Ok((Run { scratch: vec![], ..run }, hashes))
+        });
+
+        let (mut run, mut hashes) = (Run::default(), Hashes::at(offset));
+        for job in done {
+            let (next, its_hashes) = job?;
+            run.append(next);
+            hashes.append(its_hashes);
+        }
+        hashes.push(place, whole / BLOCK, &rest);
+        if run.plain_fold ^ Fold::of(&rest).at(whole) != arrived {
+            return Err(Miscoded);
+        }
+        let Hashes { values, stretch } = hashes;
+        Ok((Sealing { key, salt, cipher, place, arrived, values, encrypted, run, rest }, stretch))
+    }
+
+    pub fn finish(self, manifest: &[u8]) -> Result<Sealed, Miscoded> {
+        let Sealing { key, salt, cipher, place, arrived, values, encrypted, mut run, mut rest } =
+            self;
+        let arrived = arrived ^ Fold::of(manifest).at(place.data_len);
+        rest.extend_from_slice(manifest);
+        for (index, block) in (place.data_len / BLOCK..).zip(rest.chunks_mut(BLOCK)) {
+            run.encrypt(&cipher, index, block)?;
+        }
+        let rest = Some(rest).filter(|it| !it.is_empty());
+        let mut payload = Vec::from_iter(encrypted.into_iter().chain(rest).map(BytesMut::freeze));
+
+        let mut values = [&place.offset.to_le_bytes(), values.as_flattened()].concat();
+        let tag = cipher.encrypt(NUMBER_OF_VALUES, &mut values);
+        let trailer = Bytes::from([&salt[..], &run.entries, &values, &tag].concat());
+        let (body_len, data_len) = (len_of(&payload), place.data_len as u32);
+        let fold = run.fold ^ Fold::of(&trailer).at(body_len as usize);
+        let manifest_len = body_len - data_len;
+        let root = root_of(data_len, manifest_len, &trailer, key.id());
+        payload.push(trailer.clone());
+        let sealed = Sealed { payload, fold, root, data_len, manifest_len };
+
+        // A reader makes the stripe's key anew, from the salt as it is stored.
+        let stripe = sealed.named(StripeId { volume: Volume(0), number: StripeNumber(0) });
+        let opens =
+            Tree::verified(&stripe, &trailer).is_ok_and(|it| Decryptor::new(&it, key).is_ok());
+        if opens && run.plain_fold == arrived { Ok(sealed) } else { Err(Miscoded) }
+    }
 }
 
 /// Gives the plain bytes of an encrypted stripe.

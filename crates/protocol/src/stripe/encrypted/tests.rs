@@ -3,7 +3,7 @@ use erasure::Code;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{ContentId, Hashed, Manifest, Stripe, keys::Rank};
+use crate::{ContentId, Manifest, Sealing, Stripe, keys::Rank};
 
 const ID: StripeId = StripeId { volume: Volume(0), number: StripeNumber(0) };
 
@@ -21,7 +21,11 @@ fn manifest() -> Manifest {
 
 fn sealed(data: &[u8], manifest: Option<&Manifest>, offset: u64) -> Sealed {
     let buffers = data.chunks(50_001).map(Bytes::copy_from_slice).collect();
-    Hashed::new(buffers, Fold::of(data), offset).0.seal(manifest, Some(&key(1))).unwrap()
+    Sealing::begin(buffers, Fold::of(data), offset, Some(&key(1)))
+        .unwrap()
+        .0
+        .finish(manifest)
+        .unwrap()
 }
 
 fn decrypted(stripe: &Stripe, payload: &[u8]) -> Result<Vec<u8>, Damaged> {
@@ -56,6 +60,24 @@ proptest! {
     }
 
     #[test]
+    fn a_blobs_stripes_give_its_id_wherever_they_and_their_buffers_are_cut(
+        stripes in prop::collection::vec((lengths(), any::<bool>()), 1..5),
+        buffer in prop_oneof![Just(BLOCK), Just(2 * BLOCK), 1000..BLOCK],
+    ) {
+        let (blob, key) = (data(stripes.iter().map(|it| it.0).sum()), key(1));
+        let (mut all, mut rest) = (Stretch::at(0), &blob[..]);
+        for (len, has_key) in stripes {
+            let data = rest.split_off(..len).unwrap();
+            let buffers = data.chunks(buffer).map(Bytes::copy_from_slice).collect();
+            let (sealing, hash) = Sealing::begin(buffers, Fold::of(data), all.end(), has_key.then_some(&key)).unwrap();
+            all.append(hash);
+            let sealed = sealing.finish(None).unwrap();
+            prop_assert!(!has_key || decrypted(&sealed.named(ID), &sealed.payload().concat()).unwrap() == data);
+        }
+        prop_assert_eq!(all.content_id().0, *blake3::hash(&blob).as_bytes());
+    }
+
+    #[test]
     fn nothing_is_encoded_once_a_bit_has_flipped(len in 1..3 * BLOCK, at: prop::sample::Index) {
         let (data, code) = (data(len), Code::grid(10, 2, 5).unwrap());
         let is_encoded = |it: &Sealed| it.slivers(&it.named(ID), code).is_ok();
@@ -65,8 +87,11 @@ proptest! {
             Bytes::from(bytes)
         };
         prop_assert!(is_encoded(&sealed(&data, None, 0)));
-        prop_assert!(Hashed::new(vec![flipped(&data)], Fold::of(&data), 0).0.seal(None, Some(&key(1))).is_err());
-        for place in 0..3 {
+        // No hash is given, which would be taken for that of a wrong upload.
+        for key in [None, Some(&key(1))] {
+            prop_assert!(Sealing::begin(vec![flipped(&data)], Fold::of(&data), 0, key).is_err());
+        }
+        for place in 0..4 {
             let mut late = sealed(&data, None, 0);
             match late.payload.get_mut(place) {
                 Some(buffer) => *buffer = flipped(buffer),
@@ -98,6 +123,15 @@ fn a_stripe_that_is_copied_has_the_same_slivers_and_takes_no_key() {
     for sliver in (0..10).map(|it| (erasure::Axis::Primary, erasure::SliverIndex(it))) {
         assert!(first.take(sliver) == copy.take(sliver));
     }
+}
+
+#[test]
+fn an_uploads_buffers_are_encrypted_where_they_lie() {
+    let (buffers, key) = ([BLOCK, 20 * BLOCK, BLOCK + 7].map(|len| Bytes::from(data(len))), key(1));
+    let (places, fold) = (buffers.each_ref().map(|it| it.as_ptr()), Fold::of_payload(&buffers[..]));
+    let sealed =
+        Sealing::begin(buffers.into(), fold, 0, Some(&key)).unwrap().0.finish(None).unwrap();
+    assert!(sealed.payload()[..3].iter().map(|it| it.as_ptr()).eq(places));
 }
 
 #[test]
