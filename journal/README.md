@@ -114,6 +114,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [upload-path](upload-path.md): where the time of an upload goes, and what shortened it.
 - [flowing-uploads](flowing-uploads.md): taking the ledger off each stripe's path, waiting through its outages, and several stripes to a call.
 - [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
+- [hashing-once](hashing-once.md): one pass that hashes and encrypts, and what a byte costs with it.
 - [bytes](bytes.md): fewer copies, TLS records outside rustls, and why that gained so little.
 - [overlap](overlap.md): the timeline of one upload, saving beside MD5, and a review of those records.
 - [pacing](pacing.md): BBR, the stalls in lone reads, and CUBIC within the cluster.

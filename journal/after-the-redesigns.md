@@ -33,9 +33,9 @@ Each phase has only 370 to 608 uploads, and each program had one run with 35 to 
 ## What it says
 
 - A whole run at the peak takes 2,950 to 3,240 CPU seconds, against 3,010 and 3,180 in 8a78b3d5's two sound runs. That is 25 cores on average, with the start. So the calm leaves little idle, and pacing has little to spread the change into. Pacing alone did not cure the backlog.
-- The last row is worse than the drafts, though it has forking too. Encryption is the likely cause, since uploads [still hash twice](patches/hash-once.patch). They were on different machines, so that is a guess.
+- The last row is worse than the drafts, though it has forking too. Encryption is the likely cause, since uploads [then hashed twice](hashing-once.md). They were on different machines, so that is a guess.
 - No redesign but pacing has been timed by itself. Nor have faults, busy changes, a master, HEAD or the comparison with MinIO, and nothing new has run on separate machines. [where-time-goes](where-time-goes.md) is still of 8a78b3d5.
 
 ## Written, and not merged
 
-[Hashing once](patches/hash-once.patch), [drawn leases](patches/drawn-leases.patch), and [a test of reading back](patches/read-back-test.patch). Each patch begins with its state.
+[Drawn leases](patches/drawn-leases.patch) and [a test of reading back](patches/read-back-test.patch). Each patch begins with its state.

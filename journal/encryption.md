@@ -64,7 +64,7 @@ The price is a hash of 144 bits. Only gateways choose what is hashed, so collisi
 That widens [a known issue](bugs/F1c.md) which the guarantees exclude: such a node could already lose blobs through the slivers that it hands over. BLAKE3 of the ciphertext would close it, at 0.18 to 0.26 CPU seconds a GB of uploads, which is all that hashing once saves.
 
 **Flipped bits.** The slivers were checked against a fold of the bytes as they arrived. A cipher isn't linear, so that chain now has two links. Each block is encrypted, and its fold and CRC are taken.
-It is then *decrypted again*, and that copy is hashed and folded. So the slivers are those of the ciphertext, and the ciphertext opens to what arrived. It costs one more pass of GCM in the cache.
+It is then *decrypted again*, and that copy is folded. So the slivers are those of the ciphertext, and the ciphertext opens to what arrived. It costs one more pass of GCM in the cache.
 Folding the plain block after encrypting it would have been free, but would miss a flip in the ciphertext before its fold, and a faulty AES unit.
 
 ## The record of edits
@@ -84,20 +84,7 @@ Stand-ins for nodes have to answer `StoreKeys`, or no edit is ever confirmed. Th
 
 `no_disk_shows_a_sidecar_a_name_or_a_content_id` fails on the program from before, with a bucket's name in `edits-1`. The keys have a property test over interruptions and restores, and no model check. What encryption costs has not been timed.
 
-### Hashing once
-
-**The commit "Hash a blob's bytes once" has never been compiled or run.** It changes no stored format.
-
-A [`Stretch`](../crates/protocol/src/subtrees/stretch.rs) is the hash of some of a blob's bytes, and stretches that meet can be joined. A stripe's job hashes its blocks once, for the trailer and for its stretch, and the last stripe's job joins them all into the ID.
-A part's subtrees come from its stretch too. A whole read makes a stretch of each frame from the values that it has just verified. So the thread that hashed each stream is gone.
-A stripe that is plain, or doesn't lie at a multiple of 64 KiB, is hashed twice, but side by side with the others. That goes for all stripes after a short one.
-
-To go on:
-
-1. Build it, and run `protocol`'s unit tests, `bad_memory::`, `resuming::`, the tests of parts and the simulator.
-2. A wrong ID is now found only when the last stripe has its number and its slot. Check that those are given back.
-3. A bit that flips between a frame's check and its sending no longer fails a whole read. Ranges never had that check.
-4. Time it. The trial that left the second pass out saved 0.5 CPU seconds a GB up, and 0.2 down.
+[Hashing once](hashing-once.md) came afterwards.
 
 ### Old blobs
 
