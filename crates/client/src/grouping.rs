@@ -26,7 +26,7 @@ pub const LINGER_LATE: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 /// A call that brings this much costs little more than its bytes do.
-const FULL_CALL: usize = 1 << 20;
+pub const FULL_CALL: usize = 1 << 20;
 
 /// One stripe's parcels, and the fleet that says where their nodes are.
 type Load = (Arc<Fleet>, Vec<(NodeId, Parcel)>);

@@ -249,6 +249,13 @@ impl Pool {
         })
     }
 
+    /// Only if at most one part in so many is then in use.
+    pub fn try_take_within(&self, bytes: usize, parts: usize) -> Option<MemoryPermit> {
+        let left_free = self.size - self.size / parts;
+        let fits = self.state.lock().available() >= left_free + bytes;
+        fits.then(|| self.try_take(bytes))?
+    }
+
     /// For work that loses nothing by being refused.
     pub async fn take(&self, bytes: usize) -> Result<MemoryPermit> {
         timeout(TIMEOUT, self.take_in_turn(bytes)).await.map_err(|_| overloaded())?

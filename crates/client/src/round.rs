@@ -3,10 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -27,7 +24,8 @@ use crate::{
     deliver::Room,
     failures::NodeFailures,
     grouping::Seat,
-    send::{Caller, Parcel},
+    send::{Caller, End, Parcel},
+    upload::OVERHEAD,
 };
 
 /// It outlives an upload that is abandoned, and keeps the stripe's room until the nodes have either
@@ -65,8 +63,8 @@ impl Round {
         }
 
         let (answer_to, mut answers) = mpsc::unbounded_channel();
-        let (again, is_withdrawn) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
-        let caller = Caller { answer_to, again: again.clone(), is_withdrawn: is_withdrawn.clone() };
+        let (again, end) = (Arc::new(Notify::new()), Arc::new(OnceLock::new()));
+        let caller = Caller { answer_to, again: again.clone(), end: end.clone() };
         let (client, sealed, holders) = (self.client.clone(), self.sealed.clone(), fleet.clone());
         let room = Arc::downgrade(&self.room);
         let seat = self.seat.take();
@@ -101,7 +99,7 @@ impl Round {
         while acknowledged < code.quorum().to_write() {
             // To withdraw takes as many calls again, so it is only worth it if they are late.
             if is_abandoned(&room) && sent.elapsed() >= SILENT_AFTER {
-                is_withdrawn.store(true, SeqCst);
+                end.get_or_init(|| End::Withdrawn);
                 drop(answers);
                 self.room.slot.note(Bottleneck::Nodes, sent.elapsed());
                 self.withdraw(fleet, stripe.id).await;
@@ -124,6 +122,7 @@ impl Round {
                 if self.sealed.is_none() && !failed.is_empty() {
                     return Err(failures.into_error(fleet, "too few holders have the stripe"));
                 }
+                self.make_way(code, stripe, acknowledged);
                 again.notify_waiters();
                 continue;
             };
@@ -155,16 +154,25 @@ impl Round {
                 }
             }
             acks.extend(ack);
-            if 2 * acknowledged >= code.shards() {
-                middle.get_or_insert_with(Instant::now);
+            if middle.is_none() && 2 * acknowledged >= code.shards() {
+                middle = Some(Instant::now());
+                self.make_way(code, stripe, acknowledged);
             }
         }
+        end.get_or_init(|| End::Quorum);
         self.room.slot.note_slower_nodes(middle.map_or(Duration::ZERO, |at| at.elapsed()));
         let timings = acks.iter_mut().filter_map(|ack| ack.timing.take());
         for (at, delay) in split_delay(sent.elapsed(), timings.collect()) {
             self.room.slot.note(at, delay);
         }
         Ok(acks)
+    }
+
+    /// What it still has is the payload, and the slivers that have not been acknowledged.
+    fn make_way(&self, code: Code, stripe: Stripe, acknowledged: usize) {
+        let sliver = stripe.layout(code).stored_len().div_ceil(code.shards());
+        let bytes = stripe.tree_range().end + sliver * (code.shards() - acknowledged) + OVERHEAD;
+        self.room.make_way(&self.client.memory, bytes);
     }
 
     /// Calls that are still in the gateway have gone with their tasks. This stops the rest.

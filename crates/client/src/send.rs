@@ -2,10 +2,7 @@
 
 use std::{
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -28,8 +25,16 @@ pub struct Caller {
     pub answer_to: mpsc::UnboundedSender<Answer>,
     /// Has the calls that failed made again.
     pub again: Arc<Notify>,
-    /// The calls are not to go on once the round has ended.
-    pub is_withdrawn: Arc<AtomicBool>,
+    /// A round that fails sets none.
+    pub end: Arc<OnceLock<End>>,
+}
+
+#[derive(PartialEq)]
+pub enum End {
+    /// Those who have yet to acknowledge are owed their slivers.
+    Quorum,
+    /// The calls are not to go on.
+    Withdrawn,
 }
 
 /// What one round has for one holder.
@@ -77,13 +82,20 @@ impl Client {
                     () = caller.answer_to.closed() => {}
                     () = caller.again.notified() => break,
                 }
-                parcels.retain(|it| !it.caller.answer_to.is_closed());
+                self.owe(node, parcels.extract_if(.., |it| it.caller.answer_to.is_closed()));
             }
+        }
+        self.owe(node, parcels.into_iter());
+    }
+
+    fn owe(self: &Arc<Self>, node: NodeId, missed: impl Iterator<Item = Parcel>) {
+        for it in missed.filter(|it| it.caller.end.get() == Some(&End::Quorum)) {
+            self.redeliver(node, it.put, it.body);
         }
     }
 
-    /// Gives nothing if every round has ended first. The call then goes on if memory allows, since
-    /// a sliver delivered now is far cheaper than one rebuilt later.
+    /// Once every round has ended, the call goes on if memory allows, since a sliver delivered now is
+    /// far cheaper than one rebuilt later. Otherwise this gives nothing.
     async fn call_while_wanted(
         &self,
         peer: &Peer,
@@ -101,11 +113,11 @@ impl Client {
             () = ends => {}
         }
         let len = parcels.iter().flat_map(|it| &it.body).map(Bytes::len).sum();
-        if !parcels.iter().any(|it| it.caller.is_withdrawn.load(SeqCst))
+        if !parcels.iter().any(|it| it.caller.end.get() == Some(&End::Withdrawn))
             && peer.quiet_for() < SILENT_AFTER
             && let Some(_permit) = self.memory.straggling.try_take(len)
         {
-            timeout(Put::WITHIN, call).await.ok();
+            return timeout(Put::WITHIN, call).await.ok();
         }
         None
     }

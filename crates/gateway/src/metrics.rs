@@ -71,6 +71,8 @@ impl Gateway {
             sink.gauge("uncertified_stripes", help, client.uncertified_stripes() as f64);
             let help = "Stripes that had to be sent again before they were certified";
             sink.counter("stripes_read_back", help, client.stripes_read_back());
+            let help = "Times that a node was given slivers that it had missed";
+            sink.counter("redeliveries", help, client.redeliveries());
             report_admission(&client, sink);
             for (name, help, event) in [
                 ("read_lease_hits", "Checks of the ledger that took only a lease's nodes", Used),
