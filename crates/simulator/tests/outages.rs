@@ -27,6 +27,7 @@ tests! {
     racks_that_flap_open_one_volume_and_start_no_change: "flapping",
     a_detour_leaves_a_running_change_alone: "in-a-change",
     no_rack_is_let_go_while_one_that_has_rebooted_still_misses_uploads: "rolling-reboot",
+    a_rack_of_a_large_fleet_gets_what_it_has_missed_from_the_gateway: "large-fleet",
     a_gateway_that_is_itself_cut_off_opens_no_volume: "gateway-cut-off",
     a_ledger_that_catches_up_finds_a_detour_and_its_blobs: "then-a-failover",
     a_scan_finds_a_detour_and_its_blobs: "then-a-rebuild",

@@ -25,6 +25,9 @@ const SLOWEST_TARGET: Duration = Duration::from_secs(8);
 /// are within the shortest timeouts.
 pub const EXCUSED: Duration = Duration::from_secs(3);
 
+/// And up to this much while less gets done than usual, as is never so in a flood.
+const EXCUSED_IF_STARVED: Duration = Duration::from_secs(10);
+
 /// With a queue of this length in the gateway or at most nodes, the slower ones and the rounds of marks
 /// are presumably waiting in the same.
 const PROMPT: Duration = Duration::from_millis(750);
@@ -175,7 +178,11 @@ impl Limit {
             (needed / round.load as f64).min(PROMPT.div_duration_f64(round.common_delay()));
         let bearable = round.delay.mul_f64(growth.min(8.0));
         // In a flood each excuse would lengthen the queue, and so earn the next.
-        let most = if self.is_congested() { self.excused } else { EXCUSED };
+        let most = match self.is_congested() {
+            true => self.excused,
+            false if round.load < self.usual_load_for(round.delay) => EXCUSED_IF_STARVED,
+            false => self.excused.max(EXCUSED),
+        };
         round.held_up.min(most).min(bearable.saturating_sub(self.target))
     }
 
@@ -197,7 +204,7 @@ impl Limit {
             (false, true) if delay < 2 * allowed => old.min(fitting.max(FIRST).max(room)),
             (false, true) => old.min(load.max(LEAST).max(share).max(room)),
             // The step is the same for all gateways, which evens out their limits.
-            (true, false) => fitting.saturating_add(FIXED_COST).clamp(old, 2 * old),
+            (true, false) => fitting.saturating_add(FIXED_COST).max(room).clamp(old, 2 * old),
             (true, true) => {
                 // It may have been a stall, whose backlog now needs the room.
                 let kept = if self.late_rounds == 0 { share.max(room) } else { share };

@@ -178,6 +178,18 @@ async fn a_wait_for_slow_nodes_costs_no_more_than_that_wait() {
     }
 }
 
+/// The limit has to grow to these, so some uploads wait at the door first.
+#[tokio::test(start_paused = true)]
+async fn a_longer_wait_for_slow_nodes_has_nobody_refused() {
+    let waits: [fn(f64) -> f64; 2] = [|at| at + 5.0, |at| at + 7.0];
+    for answered in waits {
+        let outcome = play(Scenario { answered, ..WELL }, 2).await;
+        let wait = answered(0.0);
+        assert_eq!(outcome.refusals(), 0, "with waits of {wait} s");
+        assert!(outcome.p99(FAULT) < 3.0 * wait, "{} s for {wait}", outcome.p99(FAULT));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_cluster_whose_nodes_all_turn_slow_is_not_starved() {
     let outcome = play(Scenario { answered: |at| at + 3.0, is_tail: false, ..WELL }, 0).await;

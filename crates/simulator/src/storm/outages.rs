@@ -2,6 +2,7 @@
 //! nodes, so one rack holds just f shards.
 
 mod halfway;
+mod large_fleet;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -58,10 +59,15 @@ pub enum Outage {
     ThenARebuild,
     /// A rack reboots, and the gateway is slow to find it again. Then the next is to go
     RollingReboot,
+    /// In a fleet of 260 nodes, a rack is frozen for 9 s and then restarted, while an editor uploads
+    LargeFleet,
 }
 
 impl Outage {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
+        if self == Outage::LargeFleet {
+            return large_fleet::run(scheme).await;
+        }
         let shape =
             Shape { nodes: 3 * RACKS, blobs: 60, blob_bytes: BLOB_BYTES, ..Storm::AtOnce.shape() };
         let shape =
