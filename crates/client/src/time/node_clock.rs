@@ -36,8 +36,20 @@ pub struct NodeClock {
     compared_since: Duration,
     /// The last that was checked before what may have been a pause, and when that was found.
     before_pause: Option<(IdempotencyKey, Instant)>,
+    gap: Option<Gap>,
     /// When this process last began an edit of each subject, if that may be after `checked`.
     edited: HashMap<[u8; 32], Instant>,
+}
+
+/// A time that the nodes who answered knew nothing of. Those who do may be restarting, and can then
+/// still rule out a pause in it.
+#[derive(Clone, Copy)]
+struct Gap {
+    since: Option<Instant>,
+    until: Instant,
+    /// As they were before it.
+    compared_since: Duration,
+    before_pause: Option<(IdempotencyKey, Instant)>,
 }
 
 impl NodeClock {
@@ -60,15 +72,37 @@ impl NodeClock {
         self.compared_since
     }
 
+    fn gap(&self) -> Option<Gap> {
+        self.gap.filter(|it| it.until.elapsed() < PAUSE_MATTERS_FOR)
+    }
+
+    /// Whether the nodes that have yet to answer couldn't change the outcome.
+    pub fn is_decided(&self, poll: &Poll) -> bool {
+        self.voters.is_decided(poll)
+            && self.gap().is_none_or(|gap| self.voters.is_decided_since(poll, gap.since))
+    }
+
     /// Takes in dates that were asked for after this stamp came. It also gives a time before any
     /// pause that they show.
     pub fn check(&mut self, stamp: IdempotencyKey, poll: &Poll) -> (Verdict, Instant) {
+        let (since, gap) = (self.voters.judged_until(), self.gap());
+        let bridged = gap
+            .filter(|gap| poll.began >= gap.until && self.voters.is_steady_since(poll, gap.since));
         let (verdict, now) = (self.voters.judge(poll), Instant::now());
-        if verdict == Verdict::TooFew {
-            return (verdict, now);
-        }
-        if verdict == Verdict::Unknown {
-            self.compared_since = stamp.issued();
+        match (verdict, bridged) {
+            (Verdict::TooFew, _) => return (verdict, now),
+            (Verdict::Unknown, _) => {
+                let NodeClock { compared_since, before_pause, .. } = *self;
+                let first = Gap { since, until: now, compared_since, before_pause };
+                self.gap = since.and(Some(Gap { until: now, ..gap.unwrap_or(first) }));
+                self.compared_since = stamp.issued();
+            }
+            (Verdict::Paused, _) => self.gap = None,
+            (Verdict::Steady, Some(Gap { compared_since, before_pause, .. })) => {
+                (self.gap, self.compared_since, self.before_pause) =
+                    (None, compared_since, before_pause);
+            }
+            (Verdict::Steady, None) => {}
         }
         let Some((before, at)) = self.checked.replace((stamp, now)) else { return (verdict, now) };
         if verdict != Verdict::Steady {
@@ -207,12 +241,38 @@ mod tests {
         let mut first = dates([100; 3]);
         first.readings.pop();
         clock.check(before, &first);
+        sleep(Duration::from_millis(1)).await;
         let (arrived, mut others) = (Instant::now(), dates([100; 3]));
         others.readings.remove(0);
         clock.check(after, &others);
         sleep(CHECK_EVERY).await;
-        assert_eq!(clock.check(after, &dates([101; 3])).0, Verdict::Steady);
+        let mut others = dates([101; 3]);
+        others.readings.remove(0);
+        assert_eq!(clock.check(after, &others).0, Verdict::Steady);
         assert_eq!(clock.limit(arrived, true), Some(before));
         assert_eq!(clock.limit(arrived + WAKING_TAKES, true), None);
+    }
+
+    /// The second machine's nodes may be this one's, so it takes the first to rule out a pause.
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_return_with_older_dates_end_that_doubt_unless_they_have_leapt() {
+        for (first_shows, is_in_doubt) in [(102, false), (111, true)] {
+            let (mut clock, [before, after]) =
+                (NodeClock::default(), [1, 2].map(|it| stamp(it, 0).key));
+            let without = |machine, seconds| {
+                let mut poll = dates(seconds);
+                poll.readings.remove(machine);
+                poll
+            };
+            clock.check(before, &without(2, [100; 3]));
+            sleep(CHECK_EVERY).await;
+            assert_eq!(clock.check(after, &without(0, [101; 3])).0, Verdict::Unknown);
+            sleep(CHECK_EVERY).await;
+            assert!(!clock.is_decided(&without(0, [102; 3])), "the first is waited for");
+
+            assert_eq!(clock.check(after, &dates([first_shows, 102, 102])).0, Verdict::Steady);
+            assert_eq!(clock.limit(Instant::now(), true), is_in_doubt.then_some(before));
+            assert_eq!(clock.compared_since(), if is_in_doubt { after } else { before }.issued());
+        }
     }
 }

@@ -132,31 +132,33 @@ pub struct Voters {
 }
 
 impl Voters {
-    /// One that began later may have begun after a pause.
-    fn run_of(&self, node: NodeId) -> Option<&Run> {
-        self.runs.get(&node).filter(|run| Some(run.began) <= self.judged_until)
+    pub fn judged_until(&self) -> Option<Instant> {
+        self.judged_until
     }
 
-    fn is_recent(&self, run: &Run) -> bool {
-        Some(run.heard + LATELY) >= self.judged_until
+    /// For a vote on the time since then. One that began later may have begun after a pause.
+    fn run_of(&self, node: NodeId, since: Option<Instant>) -> Option<&Run> {
+        self.runs.get(&node).filter(|run| Some(run.began) <= since)
     }
 
     /// Those whose next date counts, for a pause or against one.
     pub fn who_can_vote(&self) -> BTreeSet<NodeId> {
-        let can_vote = |node: &NodeId| self.run_of(*node).is_some_and(|it| self.is_recent(it));
+        let since = self.judged_until;
+        let can_vote =
+            |&node: &NodeId| self.run_of(node, since).is_some_and(|it| it.is_recent(since));
         self.runs.keys().copied().filter(can_vote).collect()
     }
 
-    fn tally(&self, poll: &Poll) -> Tally {
+    fn tally(&self, poll: &Poll, since: Option<Instant>) -> Tally {
         let mut tally = Tally::default();
         for reading in &poll.readings {
             let machine = poll.asked[&reading.0];
             tally.answered.insert(machine);
             let has_voted = tally.steady.contains(&machine) || tally.leapt.contains(&machine);
-            let Some(run) = self.run_of(reading.0).filter(|_| !has_voted) else { continue };
+            let Some(run) = self.run_of(reading.0, since).filter(|_| !has_voted) else { continue };
             if !run.offset_of(reading).is_beyond(run.offset) {
                 tally.steady.insert(machine);
-            } else if self.is_recent(run) {
+            } else if run.is_recent(since) {
                 tally.leapt.insert(machine);
             }
         }
@@ -165,20 +167,31 @@ impl Voters {
 
     /// Whether most machines have answered, and the rest couldn't turn the vote.
     pub fn is_decided(&self, poll: &Poll) -> bool {
-        let Tally { answered, steady, leapt } = self.tally(poll);
+        self.is_decided_since(poll, self.judged_until)
+    }
+
+    /// The same for a vote that reaches further back.
+    pub fn is_decided_since(&self, poll: &Poll, since: Option<Instant>) -> bool {
+        let Tally { answered, steady, leapt } = self.tally(poll, since);
         let may_vote = |(node, machine): &(&NodeId, &usize)| {
             let has_voted = steady.contains(machine) || leapt.contains(machine);
             let has_answered = poll.readings.iter().any(|it| it.0 == **node);
-            !has_voted && !has_answered && self.run_of(**node).is_some()
+            !has_voted && !has_answered && self.run_of(**node, since).is_some()
         };
         let awaited = BTreeSet::from_iter(poll.asked.iter().filter(may_vote).map(|it| it.1)).len();
         2 * answered.len() > BTreeSet::from_iter(poll.asked.values()).len()
             && (steady.len() > leapt.len() + awaited || leapt.len() >= steady.len() + awaited)
     }
 
+    /// Whether such a vote rules out a pause between then and the poll's beginning.
+    pub fn is_steady_since(&self, poll: &Poll, since: Option<Instant>) -> bool {
+        let Tally { steady, leapt, .. } = self.tally(poll, since);
+        steady.len() > leapt.len() && poll.suffice(&steady)
+    }
+
     pub fn judge(&mut self, poll: &Poll) -> Verdict {
         self.runs.retain(|_, run| run.heard.elapsed() < FORGET_AFTER);
-        let Tally { answered, steady, leapt } = self.tally(poll);
+        let Tally { answered, steady, leapt } = self.tally(poll, self.judged_until);
         let (verdict, until) = if !leapt.is_empty() && leapt.len() >= steady.len() {
             // The others would show it again.
             self.runs.clear();
@@ -214,6 +227,10 @@ impl Voters {
 }
 
 impl Run {
+    fn is_recent(&self, by: Option<Instant>) -> bool {
+        Some(self.heard + LATELY) >= by
+    }
+
     fn offset_of(&self, (_, date, call): &Reading) -> Offset {
         Offset::of(Duration::from_millis(*date), call.clone(), self.began)
     }

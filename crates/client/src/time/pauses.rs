@@ -277,7 +277,7 @@ impl Client {
         };
         while let Some(reading) = answers.next().await {
             poll.readings.push(reading);
-            if self.clock.now().nodes.voters.is_decided(&poll) {
+            if self.clock.now().nodes.is_decided(&poll) {
                 break;
             }
         }

@@ -343,23 +343,21 @@ fn complete_slowly(case: &str) {
 
 #[test]
 fn a_slow_copy_of_a_part_keeps_its_client_waiting() {
-    copy_a_part_slowly("SlowCopy", |_| ());
+    copy_a_part_slowly(|_| ());
 }
 
 #[test]
 fn nodes_with_one_thread_are_not_silenced_by_slow_reads_of_the_cache() {
-    copy_a_part_slowly("SlowCopyAfterRestart", |cluster| {
-        cluster.restart_with_one_thread(&nodes(0..4))
-    });
+    copy_a_part_slowly(|cluster| cluster.restart_with_one_thread(&nodes(0..4)));
 }
 
-fn copy_a_part_slowly(case: &str, prepare: fn(&Cluster)) {
+fn copy_a_part_slowly(prepare: fn(&Cluster)) {
     let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h --stripe-size 1MB"));
     prepare(&cluster);
     let slow_down = |name: &String| Tracer::attach(&cluster.process(name), READS, "delay_enter=1s");
     let _slow = Vec::from_iter(nodes(0..4).iter().map(|name| slow_down(name).unwrap()));
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
-    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' {case}"));
+    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' SlowCopy"));
 }
 
 #[test]

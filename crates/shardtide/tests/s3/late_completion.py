@@ -3,7 +3,6 @@
 import os
 import signal
 import socket
-import time
 import unittest
 from http.client import HTTPResponse, IncompleteRead
 from urllib.parse import urlsplit
@@ -95,23 +94,6 @@ class SlowCopy(unittest.TestCase):
         answer = s3.upload_part_copy(**begin("copy")[0], PartNumber=1, CopySource=source)
         self.assertEqual(answer["CopyPartResult"]["ETag"], etag)
         self.assertIn("x-accel-buffering", answer["ResponseMetadata"]["HTTPHeaders"])
-
-
-class SlowCopyAfterRestart(SlowCopy):
-    def setUp(self):
-        """For 3 s after all its nodes have restarted, a gateway can't rule out that it has been paused. It then
-        refuses to copy what has just been written. An empty source shows when that is over, and takes no read."""
-        source, upload = {"Bucket": "reels", "Key": "empty"}, begin("probe")[0]
-        for _ in range(24):
-            try:
-                s3.put_object(**source, Body=b"")
-                s3.upload_part_copy(**upload, PartNumber=1, CopySource=source)
-                return
-            except ClientError as refusal:
-                self.assertEqual(refusal.response["ResponseMetadata"]["HTTPStatusCode"], 503)
-                self.assertIn("held up", str(refusal))
-            time.sleep(0.25)
-        self.fail("the gateway is still in doubt")
 
 
 unittest.main()
