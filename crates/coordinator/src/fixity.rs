@@ -1,16 +1,12 @@
 //! Keeping the slices' scrub records, and working out from them when a blob was last checked.
 
-use std::{
-    cmp::max_by_key,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{cmp::max_by_key, collections::BTreeMap, sync::Arc};
 
 use futures::FutureExt;
-use ledger::{DatedBlob, Prefetch, Reader};
+use ledger::{BlobSummary, Prefetch, Reader};
 use protocol::{
     ContentId, Party, RpcError, Volume,
-    catalog::{ListObjects, Page},
+    catalog::{ListObjects, Object, Page},
     fixity::{Fixity, GetFixity, ListFixity, Stamp, SyncScrubs, SyncedScrubs, last_checked},
     fleet::Fleet,
 };
@@ -25,11 +21,17 @@ struct FixityReader<'a> {
 }
 
 impl FixityReader<'_> {
-    async fn read(&mut self, id: ContentId) -> ledger::Result<Option<Fixity>> {
-        let Some(DatedBlob { blob, certified, checked }) = self.reader.dated_blob(id).await? else {
-            return Ok(None);
-        };
-        let volumes = BTreeSet::from_iter(blob.stripes.iter().map(|it| it.stripe.id.volume));
+    /// Of those that exist.
+    async fn read(&mut self, ids: &[ContentId]) -> ledger::Result<BTreeMap<ContentId, Fixity>> {
+        let mut found = BTreeMap::new();
+        for (id, summary) in self.reader.blob_summaries(ids).await? {
+            found.insert(id, self.fixity_of(id, summary).await?);
+        }
+        Ok(found)
+    }
+
+    async fn fixity_of(&mut self, id: ContentId, summary: BlobSummary) -> ledger::Result<Fixity> {
+        let BlobSummary { size, volumes, certified, checked, .. } = summary;
         for &volume in &volumes {
             if !self.volumes.contains_key(&volume) {
                 let by_scrub = self.reader.oldest_check(volume, self.fleet.code.shards()).await?;
@@ -40,13 +42,7 @@ impl FixityReader<'_> {
         let last_checked =
             last_checked(certified, volumes.iter().map(|volume| self.volumes[volume]), checked);
         // It is for the gateway to ask the nodes.
-        Ok(Some(Fixity {
-            id,
-            size: blob.size,
-            certified: certified.date,
-            last_checked,
-            lost: None,
-        }))
+        Ok(Fixity { id, size, certified: certified.date, last_checked, lost: None })
     }
 }
 
@@ -79,7 +75,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn fixity(self: Arc<Self>, GetFixity { id }: GetFixity) -> Reply<Fixity> {
-        if let Some(fixity) = self.fixity_reader()?.read(id).await? {
+        if let Some(fixity) = self.fixity_reader()?.read(&[id]).await?.remove(&id) {
             return Ok(Ok(fixity));
         }
         // Only a transaction proves that there is no such blob (rule 5).
@@ -95,14 +91,11 @@ impl Coordinator {
             Err(absent) => return Ok(Err(absent)),
         };
         objects.shorten(str::len);
-        let (mut reader, mut entries) = (self.fixity_reader()?, vec![]);
-        for (key, object) in objects.entries {
-            let fixity = match object {
-                Some(object) => reader.read(object.blob).await?,
-                None => None,
-            };
-            entries.push((key, fixity));
-        }
+        let ids = objects.entries.iter().filter_map(|(_, it)| Some(it.as_ref()?.blob));
+        let ids = Vec::from_iter(ids);
+        let found = self.fixity_reader()?.read(&ids).await?;
+        let fixity = |object: Option<Object>| found.get(&object?.blob).cloned();
+        let entries = objects.entries.into_iter().map(|(key, it)| (key, fixity(it))).collect();
         Ok(Ok(Page { entries, truncated: objects.truncated }))
     }
 

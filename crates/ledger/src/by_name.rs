@@ -172,7 +172,9 @@ impl Reader {
                     Value::Number(number) => select.bind(number),
                     Value::Bytes(bytes) => select.bind(bytes),
                     Value::Text(text) => select.bind(text),
-                    Value::Null | Value::Numbers(_) => unreachable!("no read of a name has one"),
+                    Value::Null | Value::Numbers(_) | Value::Keys(_) => {
+                        unreachable!("no read of a name has one")
+                    }
                 });
             async { Ok(select.fetch_all(db).await?) }.boxed()
         })

@@ -27,6 +27,8 @@ pub enum Value {
     Number(i64),
     /// For `IN ($1)`. There must be at least one.
     Numbers(Vec<i64>),
+    /// The same.
+    Keys(Vec<Vec<u8>>),
     Bytes(Vec<u8>),
     Text(String),
 }
@@ -110,6 +112,11 @@ impl Value {
             Value::Number(number) => ((" ", ""), number.to_string()),
             Value::Numbers(numbers) => {
                 (("", ""), Vec::from_iter(numbers.iter().map(i64::to_string)).join(","))
+            }
+            Value::Keys(keys) => {
+                let (before, after) = dialect.around_bytes;
+                let keys = keys.iter().map(|it| format!("{before}{}{after}", hex::encode(it)));
+                (("", ""), Vec::from_iter(keys).join(","))
             }
             Value::Bytes(bytes) => (dialect.around_bytes, hex::encode(bytes)),
             Value::Text(text) => (dialect.around_text, hex::encode(text)),

@@ -23,7 +23,7 @@ use protocol::{
     catalog::{ListBlobs, ListObjects, PAGE, Walk},
     edits::RowId,
     events::{EventKind, ListEvents},
-    fixity::Date,
+    fixity::{Date, Stamp},
     fleet::{Assignment, Fleet},
     fsck::{Finding, FsckScope, FsckState},
     to_node::{Check, Scrub, SliceCheck},
@@ -157,8 +157,8 @@ impl Worker<'_> {
         let volumes = BTreeMap::from_iter(asked.iter().map(|(&volume, stripes)| {
             (volume, VolumeDamage::new(volume, fleet.assignments(volume), stripes, &answers))
         }));
-        let (mut findings, mut whole) = (vec![], vec![]);
-        for (name, DatedBlob { blob, certified, .. }) in &blobs {
+        let (mut findings, mut whole, mut damaged) = (vec![], vec![], vec![]);
+        for (name, DatedBlob { blob, certified }) in &blobs {
             let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
             let wrong = blob.stripes.iter().filter_map(|it| wrong.get(&it.stripe.id));
             damage.nodes.extend(wrong.flatten());
@@ -166,11 +166,15 @@ impl Worker<'_> {
             if damage.nodes.is_empty() && !blob.stripes.is_empty() {
                 self.row.job.found.blobs += 1;
                 whole.extend(self.reads().then_some((blob.id, certified.commit_number, date)));
-                continue;
+            } else {
+                damaged.push((name, blob, certified, damage));
             }
-            // The nodes may have been right to delete its stripes since the page was read.
-            let now = self.coordinator.ledger.reader().dated_blob(blob.id).await?;
-            if now.is_none_or(|now| now.certified != *certified) {
+        }
+        // The nodes may have been right to delete a blob's stripes since the page was read.
+        let ids = Vec::from_iter(damaged.iter().map(|(_, blob, ..)| blob.id));
+        let now = self.coordinator.ledger.reader().blob_summaries(&ids).await?;
+        for (name, blob, certified, damage) in damaged {
+            if now.get(&blob.id).is_none_or(|now| now.certified != *certified) {
                 continue;
             }
             let job = &mut self.row.job;
@@ -255,6 +259,27 @@ impl Worker<'_> {
         &mut self,
         now: CommitNumber,
     ) -> ledger::Result<Vec<(Option<String>, DatedBlob)>> {
+        let chosen = self.choose_page(now).await?;
+        let ids = Vec::from_iter(chosen.iter().map(|(_, id)| *id));
+        let found = self.coordinator.ledger.reader().dated_blobs(&ids).await?;
+        let with_stripes = |(name, id)| {
+            let DatedBlob { blob, certified } = found.get(&id)?;
+            (self.is_due(*certified) || blob.stripes.is_empty()).then(|| (name, found[&id].clone()))
+        };
+        Ok(chosen.into_iter().filter_map(with_stripes).collect())
+    }
+
+    /// The scrub has not read a blob that is newer than the job.
+    fn is_due(&self, certified: Stamp) -> bool {
+        matches!(self.row.job.scope, FsckScope::Blobs(_))
+            || certified.commit_number <= self.row.since
+    }
+
+    /// It goes by the blobs' own rows, so a job of a few nodes reads no stripes of other volumes.
+    async fn choose_page(
+        &mut self,
+        now: CommitNumber,
+    ) -> ledger::Result<Vec<(Option<String>, ContentId)>> {
         let (listed, cursors, searched_to) = match self.row.renames.clone() {
             None => (self.list(now).await?, vec![], None),
             Some(events) => self.list_renamed(now, events).await?,
@@ -265,6 +290,8 @@ impl Worker<'_> {
             nodes.any(|node| self.covers(&fleet, node))
         };
         let volumes = BTreeSet::from_iter(fleet.volumes().filter(in_scope));
+        let ids = Vec::from_iter(listed.iter().map(|(_, id)| *id));
+        let summaries = self.coordinator.ledger.reader().blob_summaries(&ids).await?;
         let most_bytes = PAGE_BYTES_A_NODE * fleet.members.len() as u64;
         let (mut blobs, mut stripes, mut bytes, is_last) = (vec![], 0, 0, listed.len() < PAGE);
         for (key, id) in listed {
@@ -275,24 +302,19 @@ impl Worker<'_> {
             if let Some((events, cursor)) = self.row.renames.as_mut().zip(cursors.next()) {
                 events.start = cursor;
             }
-            let Some(dated) = self.coordinator.ledger.reader().dated_blob(id).await? else {
-                continue;
-            };
+            let Some(blob) = summaries.get(&id) else { continue };
             let is_on_the_nodes = matches!(self.row.job.scope, FsckScope::Nodes(_));
-            // The scrub has not read a blob that is newer than the job.
-            let is_named = matches!(self.row.job.scope, FsckScope::Blobs(_));
-            if (is_named || dated.certified.commit_number <= self.row.since)
-                && dated.blob.stripes.iter().any(|it| volumes.contains(&it.stripe.id.volume))
-                || dated.blob.stripes.is_empty() && !is_on_the_nodes
+            if self.is_due(blob.certified) && !blob.volumes.is_disjoint(&volumes)
+                || blob.stripes == 0 && !is_on_the_nodes
             {
-                (stripes, bytes) = (stripes + dated.blob.stripes.len(), bytes + dated.blob.size);
+                (stripes, bytes) = (stripes + blob.stripes, bytes + blob.size);
                 let name = match &self.row.job.scope {
                     FsckScope::Prefix { bucket, .. } => {
                         Some(format!("{bucket}/{}", self.row.after_key))
                     }
                     _ => None,
                 };
-                blobs.push((name, dated));
+                blobs.push((name, id));
             }
         }
         let is_over = match (self.row.renames.as_mut().zip(searched_to), &self.row.job.scope) {
