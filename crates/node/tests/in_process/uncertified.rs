@@ -1,7 +1,8 @@
 //! Uploads whose stripes the nodes have acknowledged, and the ledger has yet to certify.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -10,11 +11,14 @@ use client::{CLIENT_WAITS_FOR, Client, Error, Upload};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use protocol::{
-    Call, Certificate, Code, MultipartId, RpcError, Stripe,
+    Call, Certificate, Code, ContentId, MultipartId, RpcError, Stripe,
     catalog::*,
     edits::{FindEdit, GetUnsaved},
-    fleet::Settings,
-    to_coordinator::{Attest, CertifyMany, CheckMarks, Renew, Retire, Vouched, Watch},
+    fleet::{Setting, Settings},
+    to_coordinator::{
+        Attest, CertifyMany, ChangeSetting, CheckMarks, GetStatus, Lookup, Renew, Retire, Vouched,
+        Watch,
+    },
 };
 use store::{Limits, memory::MemoryDisk};
 use tokio::{
@@ -24,7 +28,9 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use wire::{Network, Peer, Router};
 
-use crate::rig::{InMemory, SECRET, await_retirement, change, code, serve, settings};
+use crate::rig::{
+    ADVANCE, InMemory, SECRET, await_retirement, change, code, losable_code, serve, settings,
+};
 
 const FOREVER: Duration = Duration::from_secs(3600);
 
@@ -78,8 +84,12 @@ struct Rig {
 
 impl Rig {
     async fn start(delete_after: Duration, memory: usize) -> Rig {
+        Rig::start_with(small_code(), delete_after, memory).await
+    }
+
+    async fn start_with(code: Code, delete_after: Duration, memory: usize) -> Rig {
         let settings = Settings { delete_after, ..settings(FOREVER) };
-        let fleet = InMemory::form_with(small_code(), settings, Limits::FLASH).await;
+        let fleet = InMemory::form_with(code, settings, Limits::FLASH).await;
         let network = Network::new(&SECRET.into());
         let (coordinator, state) = (network.peer(&fleet.coordinators[0]), Passing::All);
         let line = Arc::new(Line {
@@ -94,7 +104,7 @@ impl Rig {
                 pass(line, renew)
             })
             .call(pass::<GetStamp>)
-            .call(pass::<protocol::to_coordinator::Lookup>)
+            .call(pass::<Lookup>)
             .call(pass::<CertifyMany>)
             .call(pass::<PeekMultipart>)
             .call(pass::<Idempotent<AddPart>>)
@@ -125,7 +135,7 @@ impl Rig {
     async fn upload_uncertified(&self) -> Upload {
         let mut upload = self.client.upload().await.unwrap();
         self.pass(Passing::AllButAcks);
-        upload.write(bytes(STRIPES).into()).await.unwrap();
+        upload.write(self.bytes(STRIPES).into()).await.unwrap();
         until(|| self.client.uncertified_stripes() == STRIPES).await;
         upload
     }
@@ -146,24 +156,58 @@ impl Rig {
         reader.refresh_view().await.unwrap();
         let blob = reader.find(certificate.id).await.unwrap();
         let read = reader.open(blob, 0..certificate.size).await.unwrap();
-        assert!(read.try_collect::<Vec<_>>().await.unwrap().concat() == bytes(stripes));
+        assert!(read.try_collect::<Vec<_>>().await.unwrap().concat() == self.bytes(stripes));
+    }
+
+    fn bytes(&self, stripes: usize) -> Vec<u8> {
+        bytes_in(self.client.view().unwrap().fleet.code, stripes)
+    }
+
+    /// Including the slivers that follow the quorum.
+    async fn await_slivers_on(&self, holders: Range<usize>) {
+        let has_all = |store: &store::Store| {
+            let mut stripes = BTreeSet::new();
+            for slice in store.slices() {
+                let held = store.held(slice, protocol::Axis::Primary);
+                stripes.extend(held.iter().map(|it| (slice.volume, it)));
+            }
+            stripes.len() >= STRIPES
+        };
+        until(|| self.fleet.nodes[holders.clone()].iter().all(|it| has_all(&it.store))).await;
     }
 
     /// All four holders, in one change.
     async fn replace_the_fleet(&mut self) {
+        self.retire_the_fleet().await;
+        change(&self.fleet.client).await;
+        await_retirement(&self.fleet.client, 4).await;
+    }
+
+    /// The same change, but it has ten minutes of copying to do.
+    async fn begin_held_change(&mut self) {
+        let client = self.fleet.client.clone();
+        self.retire_the_fleet().await;
+        client.command(ChangeSetting { setting: Setting::RepairRate(Some(1000)) }).await.unwrap();
+        let epoch = client.call(&ADVANCE).await.unwrap();
+        until(|| self.client.view().unwrap().fleet.epoch == epoch).await;
+    }
+
+    async fn retire_the_fleet(&mut self) {
         for nth in 4..8 {
             self.fleet.start(nth, MemoryDisk::new(nth as u64)).await;
         }
         let names = (0..4).map(|nth| format!("node-{nth}")).collect();
         self.fleet.client.command(Retire { names, undo: false }).await.unwrap();
-        change(&self.fleet.client).await;
-        await_retirement(&self.fleet.client, 4).await;
     }
 }
 
 /// So many full stripes, each unlike the others, and a byte.
 fn bytes(stripes: usize) -> Vec<u8> {
-    let mut bytes = vec![0; stripes * Stripe::capacity(small_code()) + 1];
+    bytes_in(small_code(), stripes)
+}
+
+fn bytes_in(code: Code, stripes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; stripes * Stripe::capacity(code) + 1];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
     bytes
 }
@@ -317,6 +361,64 @@ async fn holders_that_have_restarted_are_asked_again_and_sent_only_what_they_hav
         rig.fleet.stop(3);
         rig.assert_reads(&certificate, STRIPES).await;
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Acknowledged {
+    InTheCalm,
+    BeforeAHeldChange,
+    InAHeldChange,
+}
+
+/// Three of the four holders come back, which leaves too few if their disks are empty. Then the old
+/// acknowledgements would certify what nobody can read.
+async fn three_holders_rejoin(when: Acknowledged, are_wiped: bool) {
+    let mut rig = Rig::start_with(losable_code().with_stripe_size(100_000), FOREVER, 1 << 28).await;
+    crate::rig::save(&rig.fleet.client, vec![3; 2_000_000]).await;
+    if when == Acknowledged::InAHeldChange {
+        rig.begin_held_change().await;
+    }
+    let first = if when == Acknowledged::InAHeldChange { 4 } else { 0 };
+    let upload = rig.upload_uncertified().await;
+    rig.await_slivers_on(first..first + 4).await;
+    if when == Acknowledged::BeforeAHeldChange {
+        rig.begin_held_change().await;
+    }
+    for nth in first..first + 3 {
+        let disk = rig.fleet.stop(nth);
+        rig.fleet.start(nth, if are_wiped { MemoryDisk::new(9) } else { disk }).await;
+    }
+
+    match rig.commit(upload).await {
+        Ok(certificate) => {
+            assert!(!are_wiped, "a lost upload has a certificate");
+            rig.assert_reads(&certificate, STRIPES).await;
+        }
+        Err(why) => {
+            assert!(are_wiped && why.to_string().contains("was lost"), "{why}");
+            let id = ContentId(blake3::hash(&rig.bytes(STRIPES)).into());
+            assert_eq!(rig.fleet.client.call(&Lookup(id)).await.unwrap(), None);
+        }
+    }
+    let is_changing = rig.fleet.client.call(&GetStatus).await.unwrap().changing;
+    assert!(is_changing || when == Acknowledged::InTheCalm, "the change was to be held");
+}
+
+macro_rules! three_holders_rejoin {
+    ($($test:ident: $when:ident, $are_wiped:literal;)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+        async fn $test() {
+            three_holders_rejoin(Acknowledged::$when, $are_wiped).await;
+        }
+    )*};
+}
+
+three_holders_rejoin! {
+    if_too_many_holders_are_wiped_the_upload_fails: InTheCalm, true;
+    if_too_many_old_holders_are_wiped_in_a_change_the_upload_fails: BeforeAHeldChange, true;
+    if_too_many_new_holders_are_wiped_in_a_change_the_upload_fails: InAHeldChange, true;
+    an_upload_outlives_the_restart_of_most_old_holders_in_a_change: BeforeAHeldChange, false;
+    an_upload_outlives_the_restart_of_most_new_holders_in_a_change: InAHeldChange, false;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
