@@ -242,5 +242,5 @@ Another reader took four later changes, also by reading alone.
 | --- | --- | --- |
 | 67d4068c: tests that count rows wait for the first change to end | The old tests were wrong. As strict | |
 | c67b9ab6: a test of a loss waits until its first stripe is certified | The old test was wrong. As strict for a certified stripe | **Still missing:** too many holders of an uncertified stripe are wiped and rejoin, also in a held change |
-| 57fa626b: a slow copy waits until refusals end | **Not approved. The old test was right,** and showed [a bug](bugs/fresh-copy.md) | The bug is listed, and not fixed. As the reader asked, only the case with a restart waits, briefly, and only on a 503 |
+| 57fa626b: a slow copy waits until refusals end | **Not approved. The old test was right,** and showed [a bug](bugs/fresh-copy.md) | The bug has since been fixed, and the old test restored |
 | the fuzzer's sound calls get 5 s | The old test was wrong, since small decodes now wait for ticks. But mutated decodes were abandoned too soon | All calls that wait for ticks get 1 s, the others 50 ms as before, and the loop is bounded |

@@ -56,10 +56,7 @@ And stripes that waited for room for their acknowledgements were in no backlog, 
 
 ## Left
 
-- A wait of 5 s or more still starves the cluster in part, and so does one of 3 s at all nodes if clients give a try only 5.
-- A stripe holds its memory while it waits. A gateway's pool for that is about 100 MB for each core, which covers 24 MB of data.
-  So six cores at 70 MB/s can wait 2 s, and beyond that memory refuses what admission would let in. The model has no memory. **Do this next:** at the middle answer, in `round.rs`, shrink the room to the payload
-  and the slivers that are still out, which is under half. A round that then fails must take a whole room again before it encodes.
+- Waits of up to 7 s, and the memory that a waiting stripe held, have [since been dealt with](a-fault-at-the-peak.md). A wait of 10 s still starves the cluster in part, and so does one of 3 s at all nodes if clients give a try only 5.
 - A coordinator that freezes while it has the ledger's lock holds everybody up for 2 s.
 - A client that hangs up at the door, with its body unread, is noticed only once it is let in.
 - None of this has run on real machines.

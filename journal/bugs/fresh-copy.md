@@ -1,10 +1,12 @@
-# fresh-copy: a copy of a new object is refused just after all nodes have restarted
+# fresh-copy: a copy of a new object was refused just after all nodes had restarted
 
-**Open.** A wrong refusal, with no loss. **Found by** `nodes_with_one_thread_are_not_silenced_by_slow_reads_of_the_cache`, in about one run of ten, on a3d90465 too.
+A wrong refusal, with no loss. **Found by** `nodes_with_one_thread_are_not_silenced_by_slow_reads_of_the_cache`, in about one run of ten, on a3d90465 too.
 
-**How it shows.** All four nodes restart. Within 3 s an object is put, and then copied into a part. The copy gets 503, with a message that blames a delay or a retry.
+**How it showed.** All four nodes restart. Within 3 s an object is put, and then copied into a part. The copy got 503, with a message that blamed a delay or a retry.
 
-**Likely cause.** Until the restarted nodes can vote, the gateway can't rule out that it was paused (rule 9). So it dates the copy by the last stamp that it heard, which is from before the source's put.
-Nobody has tried whether a quick rolling restart does the same.
+**Cause.** The first node to return was one whose date the gateway had not yet compared, so it couldn't rule out that the gateway had been paused (rule 9). That doubt lasted 3 s whatever followed.
+Meanwhile the copy was dated by the last stamp before it, which was older than the source's put. In a rolling restart the other nodes go on voting, so it has no such moment.
 
-**Test.** None is expected to fail, since the order hasn't been forced. That test waits about 6 s at most for the refusals to end. Delete `SlowCopyAfterRestart` with the fix.
+**Fix.** The nodes that return later have dates from before the doubt. They now vote on all of that time, by the same rule as any vote, and a poll waits for them. If they rule out a pause, the doubt ends at once.
+
+**Test.** `nodes_that_return_with_older_dates_end_that_doubt_unless_they_have_leapt` forces the order. The test that found it no longer waits for refusals to end.
