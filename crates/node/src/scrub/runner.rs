@@ -31,9 +31,15 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// While an `fsck` waits for this node to hear of its commit number.
 pub const ASK_EVERY: Duration = Duration::from_millis(20);
 
+/// Before a node's first round, and its first after a rest. Nodes that start or rest together would
+/// otherwise all read, and call the ledger, in the same second. A hundred at once do no harm.
+fn first_pause(id: NodeId) -> Duration {
+    MIN_PAUSE + Duration::from_millis(300) * (id.0 % 1000).saturating_sub(100)
+}
+
 pub async fn run(node: &Node, id: NodeId) {
     let (now, rotten) = (Instant::now(), node.store.stats().rotten);
-    let (pause, round_due) = (MIN_PAUSE, now + MIN_PAUSE);
+    let (pause, round_due) = (MIN_PAUSE, now + first_pause(id));
     let (synced, refused) = ((now, Date(0)), BTreeSet::new());
     let mut runner =
         Runner { node, id, pause, round_due, rotten, synced, has_read: false, refused };
@@ -66,7 +72,7 @@ impl Runner<'_> {
         if self.node.state.lock().scrub_may_rest() {
             self.node.scrubber.schedule.lock().end_round();
             self.node.counts.scrub_rests();
-            self.round_due = Instant::now() + MIN_PAUSE;
+            self.round_due = Instant::now() + first_pause(self.id);
         }
         let (scrubber, is_round) = (&self.node.scrubber, Instant::now() >= self.round_due);
         let (wanted, known) = (scrubber.wanted(), self.known());
