@@ -106,6 +106,12 @@ impl Limits {
         }
     }
 
+    /// Every node of a large fleet gets a record for each stripe. With equal limits they would all make their
+    /// checkpoints in the same second, and no quorum could go round that (`journal/a-fault-at-the-peak.md`).
+    pub(crate) fn staggered(self) -> Limits {
+        Limits { tail_records: self.tail_records * rand::random_range(75..=125) / 100, ..self }
+    }
+
     /// A hard disk's log doesn't shrink when blobs are deleted, and counts in `fill`. So it gets at
     /// most about an eighth of the file system, which changes nothing from 9 GB on.
     pub(crate) fn within(self, capacity: u64) -> Limits {
