@@ -49,6 +49,7 @@ mod privacy;
 mod process;
 mod progress;
 mod rebuilt_holds;
+mod recycler;
 mod retry;
 mod roles;
 mod settings;

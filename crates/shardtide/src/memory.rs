@@ -7,8 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::recycler::Recycler;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycler<mimalloc::MiMalloc> = Recycler(mimalloc::MiMalloc);
 
 /// The allocator asks for them. They cost an idle process 10 MB, and on a virtual machine they can
 /// double a busy one's processor time (`journal/huge-pages.md`).

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use wire::Network;
 
 use super::log;
-use crate::{memory, process};
+use crate::{memory, process, recycler};
 
 /// Of a request for metrics. Prometheus sends about 400 bytes.
 const MOST_HEAD: usize = 8 << 10;
@@ -57,6 +57,7 @@ impl Service {
             _ => runtime::Builder::new_multi_thread(),
         };
         runtime.worker_threads(self.threads()).enable_all().on_thread_park(|| {
+            recycler::start();
             memory::tidy_now_and_then();
             host::pause_before_parking();
         });
