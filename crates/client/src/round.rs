@@ -16,7 +16,7 @@ use protocol::{
 };
 use tokio::{
     sync::{Notify, mpsc},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -96,6 +96,7 @@ impl Round {
         let (mut failures, mut middle) = (NodeFailures::default(), None);
         let client = self.client.clone();
         let mut is_left = pin!(client.leaving_of(stripe.id.volume));
+        let mut silence = pin!(sleep(SILENT_AFTER));
         while acknowledged < code.quorum().to_write() {
             // To withdraw takes as many calls again, so it is only worth it if they are late.
             if is_abandoned(&room) && sent.elapsed() >= SILENT_AFTER {
@@ -105,10 +106,13 @@ impl Round {
                 self.withdraw(fleet, stripe.id).await;
                 return Err(Error::unavailable(Cause::Other, "the upload was abandoned"));
             }
+            // Putting a timer off takes no lock, and setting one takes a lock that every thread shares.
+            silence.as_mut().reset(Instant::now() + SILENT_AFTER);
             let answer = match failed.len() <= code.tolerance() {
                 true => tokio::select! {
                     biased;
-                    answer = timeout(SILENT_AFTER, answers.recv()) => answer,
+                    answer = answers.recv() => Ok(answer),
+                    () = &mut silence => Err(()),
                     () = &mut is_left => return Err(failures.into_error(fleet, "the volume is away")),
                 },
                 false => Ok(None),

@@ -450,6 +450,7 @@ pub struct RowPage {
     #[serde(serialize_with = "serialize_rows")]
     pub rows: Vec<Vec<u8>>,
     key: PublicKey,
+    #[serde(serialize_with = "serialize_whole")]
     signature: Vec<u8>,
     /// A node's own note, which isn't signed: no page up to this one in its files has a later row.
     #[serde(default)]
@@ -513,13 +514,17 @@ fn serialize_rows<S: serde::Serializer>(rows: &[Vec<u8>], to: S) -> Result<S::Ok
     struct Whole<'a>(&'a [u8]);
     impl Serialize for Whole<'_> {
         fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-            match self.0.len() {
-                crate::encoding::ESCAPED_LEN => to.collect_seq(self.0),
-                _ => to.serialize_bytes(self.0),
-            }
+            serialize_whole(self.0, to)
         }
     }
     to.collect_seq(rows.iter().map(|row| Whole(row)))
+}
+
+fn serialize_whole<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    match bytes.len() {
+        crate::encoding::ESCAPED_LEN => to.collect_seq(bytes),
+        _ => to.serialize_bytes(bytes),
+    }
 }
 
 fn message(cluster: ClusterId, rows: &[Vec<u8>], encryption: Option<&Encryption>) -> Vec<u8> {

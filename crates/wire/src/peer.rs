@@ -107,12 +107,15 @@ impl Peer {
         loop {
             let before = self.link.traffic();
             let outcome = timeout(limit / STEPS, &mut call).await;
+            if outcome.is_ok() {
+                return outcome;
+            }
             let mut directions = before.into_iter().zip(self.link.traffic());
             match directions.any(|((before, _), (now, is_due))| is_due && now > before) {
                 true if excused < 10 * STEPS => excused += 1,
                 _ => counted += 1,
             }
-            if outcome.is_ok() || counted == STEPS {
+            if counted == STEPS {
                 return outcome;
             }
         }
