@@ -126,6 +126,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [a-fault-at-the-peak](a-fault-at-the-peak.md): what a rack costs when it comes back, and gateways that deliver what it has missed.
 - [overload-order](overload-order.md): the order of work in an overload, so that some uploads always finish.
 - [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.
+- [calls-at-the-peak](calls-at-the-peak.md): where the calm's processors go, and why an upload waited for four pauses.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
 - [visibility](visibility.md): a bounded log, request IDs, readiness without traffic, and dead gateways.
 - [console](console.md): the console, and looking after a fleet.

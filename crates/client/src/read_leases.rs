@@ -144,7 +144,7 @@ impl Client {
         calls: impl Iterator<Item = (NodeId, C)>,
     ) -> impl Stream<Item = (NodeId, C::Reply)> + Unpin {
         let call = |(node, call)| async move {
-            Some((node, self.reading.member(fleet.member(node)).call(&call).await.ok()?))
+            Some((node, self.marking.member(fleet.member(node)).call(&call).await.ok()?))
         };
         FuturesUnordered::from_iter(calls.map(call)).filter_map(std::future::ready)
     }
@@ -153,7 +153,7 @@ impl Client {
         let key = key_of(fleet, group);
         let ask = async |&node: &NodeId| {
             let (cluster, name) = addressee(fleet, node);
-            let peer = self.reading.member(fleet.member(node));
+            let peer = self.marking.member(fleet.member(node));
             let (leased, party) =
                 peer.call_with_party(&GetLeasedMarks { cluster, node: name, key }).await.ok()?;
             leased.iter().try_for_each(|it| self.check_seals(fleet, &party, &it.marks)).ok()?;

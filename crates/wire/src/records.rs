@@ -12,6 +12,7 @@ use std::{
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Buf;
+use parking_lot::Mutex;
 use rustls::{
     ConnectionTrafficSecrets, ExtractedSecrets,
     crypto::cipher::{self, Iv},
@@ -154,6 +155,11 @@ impl TlsStream {
         self.socket.lift_limit();
     }
 
+    /// See [`host::wake_for`].
+    pub fn make_urgent(&self) {
+        self.socket.make_urgent();
+    }
+
     fn write_record(&mut self, content: &[u8]) -> io::Result<()> {
         if self.is_update_requested || self.sending.sequence >= RECORDS_PER_KEY {
             let next = Key::new(self.schedule.next_for_sending().map_err(io::Error::other)?);
@@ -246,6 +252,43 @@ impl AsyncWrite for TlsStream {
     }
 
     /// It is closed by being dropped.
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_flush(cx)
+    }
+}
+
+/// For a task that both reads and writes a stream. Unlike [`tokio::io::split`], it leaves the stream in
+/// the task's own memory, which is one cold page fewer for each call.
+#[derive(Clone, Copy)]
+pub struct Half<'a>(pub &'a Mutex<TlsStream>);
+
+impl AsyncRead for Half<'_> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(cx, to)
+    }
+}
+
+impl AsyncWrite for Half<'_> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_flush(cx)
+    }
+
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         self.poll_flush(cx)
     }

@@ -55,6 +55,13 @@ impl Replies {
         self.0.lock().owed
     }
 
+    /// And so few that making another holds none of them up for long.
+    pub fn are_all_ready_but_one(&self) -> bool {
+        const FEW: usize = 8;
+        let state = self.0.lock();
+        state.owed <= FEW && state.owed == state.ready.iter().filter(|it| it.is_owed).count() + 1
+    }
+
     /// From another task.
     pub fn send(&self, label: Label, frame: Outgoing) {
         let mut state = self.0.lock();

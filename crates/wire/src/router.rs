@@ -45,6 +45,7 @@ pub struct Router {
     pub(crate) relayed: &'static [u16],
     pub(crate) brief: &'static [u16],
     pub(crate) cached: &'static [u16],
+    pub(crate) urgent: &'static [u16],
     pub(crate) for_nodes: ForNodes,
 }
 
@@ -81,9 +82,15 @@ impl Router {
     }
 
     /// The kinds that are often answered from the page cache. One counts as [brief](Router::brief)
-    /// where a task of its own would hold up as much: on a single thread, with no other call to answer.
+    /// where a task of its own would hold up as much: on a single thread, with no other call under way.
     pub fn cached(self, kinds: &'static [u16]) -> Router {
         Router { cached: kinds, ..self }
+    }
+
+    /// A connection that begins with one of these kinds [wakes](host::wake_for) a server that is letting
+    /// other calls gather. So they need [separate](crate::Network::separate) connections.
+    pub fn urgent(self, kinds: &'static [u16]) -> Router {
+        Router { urgent: kinds, ..self }
     }
 
     /// Without this, every call takes the join secret.
@@ -239,6 +246,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             relayed: &[],
             brief: &[],
             cached: &[],
+            urgent: &[],
             for_nodes: ForNodes::default(),
         }
     }

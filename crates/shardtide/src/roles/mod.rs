@@ -89,7 +89,7 @@ pub struct Node {
     /// Whether its disk seeks
     #[arg(long, value_enum, default_value_t, value_name = "KIND")]
     disk_kind: DiskKind,
-    /// With --threads 1, let calls gather for up to 0.2 s while the processors are full
+    /// With --threads 1, let calls gather for up to 0.14 s while the processors are full
     // It saves processor time where dozens of nodes share each core, and `local` turns it on there.
     // Where other programs fill the processors it would only add delay (`journal/full-processors.md`).
     #[arg(long)]
