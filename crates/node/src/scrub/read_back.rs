@@ -504,6 +504,21 @@ pub(crate) mod tests {
         }
     }
 
+    /// On full processors each read for repair waits so long for a thread that the next has come.
+    #[tokio::test]
+    async fn flash_is_read_back_with_no_pause_in_repair_once_no_time_is_spare() {
+        let (node, _) = on_a_disk(Limits::FLASH, Purpose::Upload, 1).await;
+        let mut response = crate::local_state::tests::response(CommitNumber(1), &[slice(0, 0)]);
+        response.due = Some(Duration::ZERO);
+        node.plan_work(crate::pacing::Terms::of(&response, 4), node.code().unwrap());
+        let endless = std::future::pending::<Result<((), Duration), ()>>();
+        tokio::select! {
+            biased;
+            _ = node.disk_turns.for_repair(endless) => {}
+            read = timeout(Duration::from_secs(60), read_all_back(&node)) => read.expect("it waits"),
+        }
+    }
+
     /// Has the node give symbols from all its slivers, to rebuild this axis.
     async fn help(node: &Arc<Node>, axis: Axis, lost: &[u32]) -> Gave {
         let call = Symbols {
