@@ -144,8 +144,13 @@ impl Greedy<'_> {
     }
 
     /// Empties the leaving nodes, and any that hold too much of a volume. The largest choose first.
+    ///
+    /// Equals choose in a scattered order. A machine's nodes are neighbours in the table and crash
+    /// together, and so the rebuilding falls on many new machines, not on one.
     fn thin_nodes(&mut self) {
-        let mut nodes: Vec<usize> = (0..self.table.nodes.len()).collect();
+        let givers = (0..self.table.nodes.len()).filter(|&node| self.must_give(node) > 0);
+        let givers = Vec::from_iter(givers);
+        let mut nodes = Vec::from_iter(scattered(givers.len()).into_iter().map(|at| givers[at]));
         nodes.sort_by_cached_key(|&node| Reverse(self.must_give(node)));
         for node in nodes {
             let offer: Vec<_> = self.volumes_for(node).map(|v| (v, self.excess(node, v))).collect();

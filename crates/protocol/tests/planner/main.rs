@@ -43,6 +43,26 @@ fn like_replaces_like_one_to_one() {
 }
 
 #[test]
+fn the_nodes_of_a_machine_have_their_successors_on_many_machines() {
+    // Machines, the nodes on each, the machines that are replaced, and the most for one to take of one.
+    for (machines, each, replaced, most) in [(500, 4, 40, 1), (100, 20, 8, 4), (24, 90, 3, 36)] {
+        let mut fleet = Fleet::new(1000, 100);
+        let add = |fleet: &mut Fleet, machines: std::ops::Range<u32>| {
+            machines.for_each(|it| (0..each).for_each(|_| fleet.add(TB, Some(it))));
+        };
+        add(&mut fleet, 0..machines);
+        fleet.change().unwrap();
+        fleet.nodes.retain(|id, _| id.0 >= replaced * each);
+        add(&mut fleet, machines..machines + replaced);
+        let heirs = fleet.change().unwrap().heirs;
+        let pairs = heirs.iter().flat_map(|(from, to)| to.iter().map(move |to| (from, to)));
+        let taken = tally(pairs.map(|(from, to)| (from.0 / each, to.0 / each)));
+        let taken = taken.into_values().max().unwrap();
+        assert!(taken <= most, "a machine succeeds {taken} of another's {each} nodes");
+    }
+}
+
+#[test]
 fn growing_and_shrinking_move_little_and_stay_thin() {
     for (from, to) in [(20, 21), (20, 40), (20, 19), (400, 440), (2000, 2200), (2000, 1800)] {
         let mut fleet = Fleet::equal(from);
