@@ -223,7 +223,7 @@ impl AvailabilityMap {
             };
             let has_enough = self.is_hurried
                 && last.elapsed() >= SPARE_LULL + me.network.timeout_allowance()
-                && self.spare.is_some_and(|spare| self.shards_out_of_reach() <= spare);
+                && self.spare.is_some_and(|it| self.shards_out_of_reach_without(&[].into()) <= it);
             if has_enough
                 || last.elapsed() >= lull
                 || self.only_in.is_some_and(|it| it != me.state.lock().assignments.epoch)
@@ -339,6 +339,10 @@ impl AvailabilityMap {
     /// Whether a node is alive, and has not been found silent.
     pub fn may_answer(&self, me: &Node, node: NodeId) -> bool {
         (self.has_answered(node) || !self.asked.contains(&node)) && self.is_up(me, node)
+    }
+
+    pub fn asked(&self) -> &BTreeSet<NodeId> {
+        &self.asked
     }
 
     pub fn answered(&self) -> &BTreeSet<NodeId> {

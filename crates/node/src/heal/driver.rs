@@ -11,6 +11,7 @@ use super::{
     contact::{Contact, Describer},
     course::{Offer, Outcome},
     describe::describers,
+    grid::MANY_NODES,
     missing::MissingSet,
     pass::{PASS_FOR, Pass, RoleInChange},
     strategy::{PAUSES, QUERIES_A_PASS},
@@ -25,15 +26,20 @@ use crate::{
 /// that are known to have failed. The time alone shows no need of them: one call's timeout is as long.
 const HURRY_FOR: Duration = Duration::from_secs(3);
 
+/// Nodes fail in waves, and to ask everyone takes a thousand dials. But each round may cost a timeout.
+const ROUNDS_OF_SUSPECTS: usize = 3;
+
 impl Pass<'_> {
-    /// If what it presumed of its peers proves wrong, it begins again at once and asks any suspects, and
-    /// then all, so that this window of stripes gets every try.
+    /// If what it presumed of its peers proves wrong, it begins again at once and asks any new suspects,
+    /// and then all, so that this window of stripes gets every try.
     pub async fn run(&self, missing: MissingSet) -> Outcome {
         let missing = self.missing.get_or_init(|| missing);
         let mut presumed = self.fetch(missing.clone()).await;
-        let mut has_suspects = !self.suspects.lock().is_empty();
+        let (mut rounds, mut asked) = (0..ROUNDS_OF_SUSPECTS, 0);
         while presumed == Ok(true) && self.outcome().misled {
-            self.record(|it| (it.failed, it.misled) = (false, !std::mem::take(&mut has_suspects)));
+            let suspects = self.suspects.lock().len();
+            let has_new = std::mem::replace(&mut asked, suspects) < suspects;
+            self.record(|it| (it.failed, it.misled) = (false, !has_new || rounds.next().is_none()));
             presumed = self.fetch(self.node.review(self.volume, missing).left).await;
         }
         self.note(presumed.map(drop));
@@ -134,8 +140,15 @@ impl Pass<'_> {
         }
         let tried = availability.answered().clone();
         let asks_everyone = self.actions(&availability).ask_everyone;
+        availability.do_without(self.code.tolerance());
         if asks_everyone {
             self.ask_everyone(&mut availability, all).await;
+        } else if self.brief.timetable.is_some() && availability.peers() < MANY_NODES {
+            // Otherwise each survivor meets a silent node by itself, one timeout after another.
+            let (everyone, schedule) = (availability.everyone(), self.schedule(&availability));
+            availability
+                .query_inventory(self.node, &everyone - availability.asked(), schedule)
+                .await;
         } else {
             let suspect = missing.shards().chain(self.suspects.lock().iter()).collect();
             availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await;
@@ -191,7 +204,6 @@ impl Pass<'_> {
     /// Also finds out which stripes are lost, of `all` that the pass is for.
     async fn ask_everyone(&self, availability: &mut AvailabilityMap, all: MissingSet) {
         let f = self.code.tolerance();
-        availability.do_without(f);
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(availability))
             .await;

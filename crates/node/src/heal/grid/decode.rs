@@ -9,7 +9,7 @@ use std::{
 };
 
 use erasure::Plan;
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
     Axis, Code, Epoch, NodeId, Party, RpcError, Stripe, StripeId, StripeSet, Volume,
@@ -60,6 +60,14 @@ struct Served {
     answered: BTreeSet<NodeId>,
     /// Those of them that are sent slivers.
     sent_to: BTreeSet<NodeId>,
+    /// Those of them that have not taken theirs, and won't be sent them again.
+    missed: Arc<Mutex<BTreeSet<NodeId>>>,
+}
+
+impl Served {
+    fn stands_for(&self, holder: NodeId) -> bool {
+        self.sent_to.contains(&holder) && !self.missed.lock().contains(&holder)
+    }
 }
 
 impl Default for Survivor {
@@ -85,7 +93,8 @@ impl Survivor {
 }
 
 impl Node {
-    /// Callers who ask for a stripe that is in hand wait for that decode.
+    /// Callers who ask for a stripe that is in hand wait for that decode. Its last deliveries can go on
+    /// for seconds after its answer, which then stands only for the holders that it has sent slivers.
     pub(crate) async fn decode(
         self: Arc<Self>,
         call: Decode,
@@ -99,10 +108,13 @@ impl Node {
         let (id, caller, address) = (call.stripe.id, call.caller, call.address.clone());
         let start = || {
             let (tell, outcome) = watch::channel(None);
-            let node = self.clone();
+            let (node, own) = (self.clone(), outcome.clone());
             host::spawn_on(background::runtime, async move {
                 let _in_hand = scopeguard::guard((), |()| {
-                    node.healing.survivor.decoding.lock().remove(&id);
+                    let mut decoding = node.healing.survivor.decoding.lock();
+                    if decoding.get(&id).is_some_and(|it| it.same_channel(&own)) {
+                        decoding.remove(&id);
+                    }
                 });
                 let tell = |outcome| _ = tell.send_replace(Some(outcome));
                 if let Err(why) = node.decode_for_all(code, &call, |it| tell(Ok(it))).await {
@@ -112,8 +124,17 @@ impl Node {
             });
             outcome
         };
-        let mut outcome =
-            self.healing.survivor.decoding.lock().entry(id).or_insert_with(start).clone();
+        let may_serve = |it: &watch::Receiver<Option<Outcome>>| match &*it.borrow() {
+            Some(outcome) => outcome.as_ref().is_ok_and(|it| it.stands_for(caller)),
+            None => true,
+        };
+        let mut outcome = {
+            let mut decoding = self.healing.survivor.decoding.lock();
+            if !decoding.get(&id).is_some_and(may_serve) {
+                decoding.insert(id, start());
+            }
+            decoding[&id].clone()
+        };
         let answer = {
             let outcome = outcome.wait_for(Option::is_some).await.map_err(RpcError::unavailable)?;
             let served =
@@ -175,7 +196,9 @@ impl Node {
         for sliver in slivers {
             by_holder.entry(availability.holder(sliver.shard)).or_default().push(sliver);
         }
+        let missed = &Arc::<Mutex<BTreeSet<_>>>::default();
         let served = Served {
+            missed: missed.clone(),
             answered: availability.answered().clone(),
             sent_to: by_holder.keys().copied().collect(),
         };
@@ -187,10 +210,12 @@ impl Node {
                 let peer = self.peer(holder, availability.address(holder));
                 let (trying, tried) = oneshot::channel::<()>();
                 tries.push((holder, tried));
-                self.send(peer, *stripe, slivers, move || {
+                let tried = move || {
                     drop(trying);
                     awaited.send_modify(|it| *it -= 1);
-                })
+                };
+                self.send(peer, *stripe, slivers, tried)
+                    .map(move |is_taken| missed.lock().extend((!is_taken).then_some(holder)))
             }));
         // Of fewer than ten it waits for all. So callers that fall behind must be able to leave one out.
         let note_late = self.healing.speeds.gather(tries, at_rate, |_, _| false);
@@ -208,23 +233,31 @@ impl Node {
     }
 
     /// A holder that doesn't get its slivers goes on lacking them, and asks again. One that has yet
-    /// to begin healing is sent them once more if it soon does, but nobody waits for that.
-    async fn send(&self, peer: Peer, stripe: Stripe, slivers: Vec<Sliver>, tried: impl FnOnce()) {
+    /// to begin healing is sent them once more if it soon does, but nobody waits for that. Says whether
+    /// they were taken.
+    async fn send(
+        &self,
+        peer: Peer,
+        stripe: Stripe,
+        slivers: Vec<Sliver>,
+        tried: impl FnOnce(),
+    ) -> bool {
         let (shards, body): (_, Vec<_>) =
             slivers.into_iter().map(|it| (it.shard, it.bytes)).unzip();
         let call = Deliver { stripe, shards };
         let deliver = |body| {
             timeout(DELIVER_WITHIN + self.network.timeout_allowance(), peer.exchange(&call, body))
         };
-        let is_early = matches!(deliver(body.clone()).await, Ok(Err(Error::Refused(why))) if why == too_early());
+        let mut answer = deliver(body.clone()).await;
         tried();
         let bytes = body.iter().map(|it| it.len() as u32).sum();
-        if is_early
+        if matches!(&answer, Ok(Err(Error::Refused(why))) if *why == too_early())
             && let Ok(_kept) = self.healing.survivor.kept_for_later.try_acquire_many(bytes)
             && matches!(deliver(vec![]).await, Ok(Ok(_)))
         {
-            deliver(body).await.ok();
+            answer = deliver(body).await;
         }
+        matches!(answer, Ok(Ok(_)))
     }
 
     /// An earlier epoch's roster doesn't name the new holders. The caller would go on to the next

@@ -33,19 +33,20 @@ use store::Sliver;
 use tokio::{sync::Mutex, time::timeout};
 
 use self::{
-    adders::{Demand, MANY_NODES},
+    adders::Demand,
     bypass::{Avoided, Bypass},
     plan::{AXIS, Action, DecoderPool, State, decoders_of, state_of, state_without},
     requests::Request,
     window::Window,
 };
-pub use self::{decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
+pub use self::{adders::MANY_NODES, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
 use super::{
     availability::{AvailabilityMap, Role},
+    describe::PAGE,
     missing::MissingSet,
     pass::Pass,
     speeds::Job,
-    strategy::{self, Actions},
+    strategy::{self, Actions, PAUSES},
 };
 
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
@@ -140,15 +141,20 @@ impl Pass<'_> {
 }
 
 impl Rebuild<'_> {
-    /// The other new holders copy this volume in batches, at its share of their rate.
+    /// The other new holders copy this volume in batches, at its share of their rate. Leavers are not
+    /// spared what takes them less time than a pause before the next pass would.
     fn may_ask_leavers(&self, stripes: &[Stripe]) -> bool {
         let Rebuild { pass, availability, missing, share, .. } = self;
         let lacking =
             |it: &Stripe| it.bytes_on(pass.code, AXIS, &missing.shards_of(AXIS, it.id.number));
-        let bytes = stripes.iter().map(lacking).sum::<usize>().min(2 * pass.copy_batch_bytes());
-        let seconds = bytes as f64 / (share * pass.node.receiving.rate() as f64);
-        let copy_step = Duration::try_from_secs_f64(seconds).unwrap_or_default();
-        strategy::next(strategy::State { copy_step, ..pass.state(availability) }).ask_leavers
+        let time_for = |bytes: usize| {
+            let seconds = bytes as f64 / (share * pass.node.receiving.rate() as f64);
+            Duration::try_from_secs_f64(seconds).unwrap_or_default()
+        };
+        let bytes = stripes.iter().map(lacking).sum::<usize>();
+        let copy_step = time_for(bytes.min(2 * pass.copy_batch_bytes()));
+        stripes.len() < PAGE && time_for(bytes) < PAUSES.0
+            || strategy::next(strategy::State { copy_step, ..pass.state(availability) }).ask_leavers
     }
 
     /// Each extent is planned only when its turn comes. Sums are stored in batches, as copies are.
@@ -343,7 +349,7 @@ impl Rebuild<'_> {
         let Rebuild { pass, availability, .. } = self;
         let (epoch, caller, silent) = (pass.epoch(), pass.me, &availability.silent() | &left_out);
         let address = pass.node.profile.address.clone();
-        let call = Decode { epoch, stripe, caller, address, wanted, lost, silent };
+        let mut call = Decode { epoch, stripe, caller, address, wanted, lost, silent };
         let mut outcome = Err(RpcError::unavailable("no node is left to decode"));
         let (bytes, slow) =
             (stripe.bytes_on(pass.code, AXIS, &call.wanted), self.bypass.avoided().survivors);
@@ -364,6 +370,8 @@ impl Rebuild<'_> {
             if outcome.is_ok() {
                 break;
             }
+            // Or the next decoder would wait for it as a helper.
+            call.silent.extend(peer.is_down().then_some(decoder));
         }
         if self.has_arrived(&call) {
             pass.note_written(Purpose::Rebuild, bytes);

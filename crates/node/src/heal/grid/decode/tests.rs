@@ -117,6 +117,31 @@ async fn one_slow_holder_of_ten_does_not_hold_up_the_answer_but_two_do() {
     assert!(decoded.unwrap().sent_to_caller);
 }
 
+/// The first decode stays in hand, since one holder never stores its slivers.
+#[tokio::test]
+async fn a_holder_that_a_decode_has_left_out_does_not_wait_for_its_last_delivery() {
+    let (node, others, late) = decoder(LOST.len() - 1).await;
+    others.rosters.lock().remove(0);
+    let mut first = late.clone();
+    let late = Decode { caller: NodeId(NEW + 7), wanted: vec![Shard(7)], ..late };
+    {
+        let roster = &mut others.rosters.lock()[0];
+        (roster.assignments[7].holder, roster.assignments[7].since) = (late.caller, Epoch(2));
+        roster.assignments[7].contents = Contents::Lacking;
+        roster.addresses.insert(late.caller, &late.address);
+        roster.readable.insert(late.caller);
+    }
+    first.silent.insert(late.caller);
+    assert!(node.clone().decode(first, Party::Cluster).await.unwrap().sent_to_caller);
+    assert_eq!(node.healing.survivor.decoding.lock().len(), 1);
+
+    let mut sent_to = others.sent_to.subscribe();
+    tokio::select! {
+        answer = node.decode(late, Party::Cluster) => panic!("it has the old answer: {answer:?}"),
+        _ = sent_to.wait_for(|&count| count > 2 * LOST.len()) => {}
+    }
+}
+
 #[tokio::test]
 async fn only_so_much_is_kept_for_holders_that_have_yet_to_begin_healing() {
     const SLIVER: usize = 1 << 20;
@@ -156,10 +181,6 @@ async fn a_holder_that_has_moved_is_served_at_its_next_call() {
         rosters[0].addresses.insert(call.caller, "127.0.0.1:1");
     }
     node.clone().decode(call.clone(), Party::Cluster).await.expect_err("it has the old address");
-    // A call for a stripe that is still in hand shares that outcome.
-    while !node.healing.survivor.decoding.lock().is_empty() {
-        sleep(Duration::from_millis(10)).await;
-    }
     let decoded = node.decode(call, Party::Cluster).await;
     assert!(decoded.expect("the decoder keeps the old address").sent_to_caller);
 }
