@@ -38,4 +38,4 @@ Each phase has only 370 to 608 uploads, and each program had one run with 35 to 
 
 ## Written, and not merged
 
-[Drawn leases](patches/drawn-leases.patch). Each patch begins with its state.
+[Drawn leases](patches/drawn-leases.patch). The patch begins with its state.

@@ -22,6 +22,10 @@ can corner itself, when the only node with room already has a shard of that volu
 knows nothing of the preferences. Together the result is the fewest moves that meet the bounds,
 which a property test checks against trying every layout of a small table.
 
+**Leavers choose their successors in a scattered order.** In the order of their numbers, a machine's nodes all had their successors on one new machine. When it crashed, that one did
+[all the rebuilding](where-time-goes.md), and was late. Now, if 40 machines of four nodes are replaced, no new machine succeeds two nodes of one. If three of 90 are, none succeeds over 33 of one.
+Each leaver still has one successor, so it takes no more dials. Spreading each leaver's slices would be evener still, but every successor would then rebuild, and one that failed would keep 16 leavers from retiring.
+
 **A node within 10% or one slice of its share is left alone.** Exact shares would shuffle slices among
 the nodes that stay whenever the total capacity changed. The exception is a newcomer to a growing
 fleet, which is filled to 98%: 20 nodes growing to 22 move 1.07 times the least.

@@ -89,7 +89,7 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 | 640ac6e4, in a clone whose dependencies were built | quiet, but for its first minutes | 23 min 30 s, with 2 for the build | none of 2,996 |
 | a3d90465, from a fresh clone | quiet | 25 min | 1 of 2,996: a catch-up needed a node that `status` had called retired. **The product;** 8b6c61c5 mends it |
 | b244f214, with six redesigns | beside builds and a second run, at 53% pressure | 35 min | 12 of 3,178. Three were the product's: two of admission, and a short upload in a slow failover. Two were pins, and five were tests that raced or misspelt. Two scripts mount over `/srv`, where the clone was |
-| 5d56dde3, in that clone | beside one small build | 24 min, with 3 for the build | 4 of 3,181: the two scripts and the fuzzer's loop again, and **[last-slice](bugs/last-slice.md), which is open** |
+| 5d56dde3, in that clone | beside one small build | 24 min, with 3 for the build | 4 of 3,181: the two scripts and the fuzzer's loop again, and **[last-slice](bugs/last-slice.md), since fixed** |
 
 | failure | cause |
 | --- | --- |

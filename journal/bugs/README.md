@@ -993,7 +993,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [warden-4](warden-4.md) | fixed | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
 | [warden-5](warden-5.md) | fixed | a standby that has heard of a lost timeline never follows the next primary |
 | [fresh-copy](fresh-copy.md) | fixed | a copy of a new object is refused just after all nodes have restarted |
-| [last-slice](last-slice.md) | open | a sound successor's last slice stalls among sick nodes, and the change is late |
+| [last-slice](last-slice.md) | fixed | a sound successor's last slice stalls among sick nodes, and the change is late |
 | [waited-commit](waited-commit.md) | fixed | a commit that had waited for the ledger certified a blob that was lost meanwhile |
 | [weak-detour](weak-detour.md) | fixed | an upload was confirmed though its first stripes lay in a volume beyond f |
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
