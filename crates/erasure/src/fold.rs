@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Payload, rs};
+use crate::{Payload, rs, vectors::with_widest};
 
 /// Memory fails at strides that are powers of two, and faults cancel out only if they lie a
 /// multiple of the fold's length apart. So that is a prime number of elements.
@@ -18,6 +18,9 @@ pub(crate) const LEN: usize = 13 * rs::ELEMENT;
 
 /// Thirteen vector registers of 16 bytes.
 const WIDE: usize = 8 * LEN;
+
+/// The same, of 64 bytes.
+const WIDEST: usize = 4 * WIDE;
 
 /// Byte `i` is the XOR of the bytes at `i`, `i + LEN`, and so on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,14 +32,23 @@ impl Fold {
         if bytes.is_empty() {
             return Fold::default();
         }
-        let (runs, rest) = bytes.as_chunks::<WIDE>();
+        let (longest, rest) = bytes.as_chunks::<WIDEST>();
+        let (runs, rest) = rest.as_chunks::<WIDE>();
         let mut last = [0; WIDE];
         last[..rest.len()].copy_from_slice(rest);
         let mut sums: [_; WIDE / 8] = from_fn(|at| u64::from_le_bytes(last.as_chunks().0[at]));
-        for run in runs {
-            for (sum, word) in sums.iter_mut().zip(run.as_chunks().0) {
-                *sum ^= u64::from_le_bytes(*word);
-            }
+        add_runs(&mut sums, runs);
+        if !longest.is_empty() {
+            with_widest(
+                #[inline(always)]
+                || {
+                    let mut wider = [0; WIDEST / 8];
+                    add_runs(&mut wider, longest);
+                    for quarter in wider.as_chunks::<{ WIDE / 8 }>().0 {
+                        (0..WIDE / 8).for_each(|at| sums[at] ^= quarter[at]);
+                    }
+                },
+            );
         }
         let half: [_; WIDE / 16] = from_fn(|at| (sums[at] ^ sums[at + WIDE / 16]).to_le_bytes());
         let quarters = half.as_flattened().as_chunks().0.iter();
@@ -59,6 +71,15 @@ impl Fold {
     pub fn split(self, head: &[u8]) -> (Fold, Fold) {
         let first = Fold::of(head);
         (first, (self ^ first).at(LEN - head.len() % LEN))
+    }
+}
+
+#[inline(always)]
+fn add_runs<const WORDS: usize, const BYTES: usize>(sums: &mut [u64; WORDS], runs: &[[u8; BYTES]]) {
+    for run in runs {
+        for (at, sum) in sums.iter_mut().enumerate() {
+            *sum ^= u64::from_le_bytes(run.as_chunks().0[at]);
+        }
     }
 }
 
@@ -87,7 +108,7 @@ mod tests {
     proptest! {
         #[test]
         fn it_is_the_plain_xor_however_the_bytes_are_cut(
-            buffers in vec(vec(any::<u8>(), 0..700).prop_map(Bytes::from), 1..5),
+            buffers in vec(vec(any::<u8>(), 0..2700).prop_map(Bytes::from), 1..5),
         ) {
             let (whole, mut plain) = (buffers.concat(), Fold::default());
             whole.iter().enumerate().for_each(|(at, byte)| plain.0[at % LEN] ^= byte);

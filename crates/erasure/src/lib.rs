@@ -25,6 +25,7 @@ mod quorum;
 mod reconstruction;
 mod rs;
 mod summary;
+mod vectors;
 mod worker_pool;
 
 use serde::{Deserialize, Serialize};

@@ -7,10 +7,9 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use md5::{Digest, Md5};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::body::SMALL;
+use crate::{body::SMALL, md5_lanes::Md5};
 
 /// It may lag by twice this many pieces, each of which keeps a read buffer alive.
 const MOST_PIECES: usize = 16;
@@ -29,19 +28,16 @@ pub struct BackgroundMd5 {
 }
 
 impl BackgroundMd5 {
-    /// It takes a thread only while it has something to hash.
+    /// It takes a lane only while it has something to hash.
     pub fn start() -> BackgroundMd5 {
         let (pieces, mut waiting) = mpsc::channel::<(Bytes, _)>(MOST_PIECES);
         let task = host::spawn(async move {
             let (mut md5, mut batch) = (Md5::new(), vec![]);
             while waiting.recv_many(&mut batch, MOST_PIECES).await > 0 {
-                let hash = host::spawn_blocking(move || {
-                    batch.drain(..).for_each(|(bytes, _lag)| md5.update(&bytes));
-                    (md5, batch)
-                });
-                (md5, batch) = hash.await.expect("hashing doesn't panic");
+                let (pieces, _lag): (_, Vec<_>) = batch.drain(..).unzip();
+                md5 = md5.absorb(pieces).await;
             }
-            <[u8; 16]>::from(md5.finalize())
+            md5.finish()
         });
         let md5 = task.map(|md5| md5.expect("hashing doesn't panic"));
         BackgroundMd5 { pieces, lag: Semaphore::new(SMALL).into(), md5: md5.boxed().shared() }

@@ -36,5 +36,8 @@ fn take<'a>(from: &mut &'a mut [u8], at_most: usize) -> &'a mut [u8] {
 pub fn add(sum: &mut [u8], term: &[u8]) {
     assert_eq!(sum.len(), term.len());
     // Not by a kernel, whose tables can take 8 MB and 15 ms to make. Most nodes never multiply.
-    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
+    crate::vectors::with_widest(
+        #[inline(always)]
+        || (0..sum.len().min(term.len())).for_each(|at| sum[at] ^= term[at]),
+    );
 }
