@@ -207,6 +207,10 @@ impl Session {
         self.check_room(mark)
     }
 
+    pub fn id(&self) -> protocol::Session {
+        self.id
+    }
+
     pub fn begin_upload(&self, part_of: Option<MultipartId>) -> Claim {
         let mut state = self.state.lock();
         let serial = state.next_upload;

@@ -1,10 +1,7 @@
 //! What each edit of the catalog does. All its checks come before its first change, since a catalog
 //! error doesn't roll the transaction back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
@@ -18,6 +15,7 @@ use crate::{
     late_tries, overlap, right_of_way,
     uploads::{
         DedupDecision, certify_all, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
+        stripes_sent,
     },
 };
 
@@ -249,14 +247,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
 
 /// Of a blob that has yet to be entered.
 async fn size_of(txn: &mut Txn, source: &Source) -> Result<u64> {
-    let uncertified = source.uncertified.iter().map(Arc::as_ref).chain([&source.last]);
-    let mut lengths = BTreeMap::from_iter(uncertified.map(|it| (it.stripe.id, it.stripe.data_len)));
-    for owner in [source.upload.into()].into_iter().chain(source.multipart.map(Owner::Multipart)) {
-        lengths.extend(
-            txn.stripes_of(owner).await?.iter().map(|it| (it.stripe.id, it.stripe.data_len)),
-        );
-    }
-    Ok(source.stripes.iter().filter_map(|it| lengths.get(it)).map(|&it| u64::from(it)).sum())
+    Ok(stripes_sent(txn, source).await?.iter().map(|it| u64::from(it.data_len)).sum())
 }
 
 fn committed(

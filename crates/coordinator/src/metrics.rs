@@ -94,6 +94,7 @@ impl Coordinator {
 
         self.recent_deletions.measure(sink);
         self.snapshot_age.measure(sink);
+        self.plain_bytes.measure(sink);
         self.usage.measure(&summary.view().access, sink);
 
         let processes = self.processes.report();

@@ -167,6 +167,7 @@ mod tests {
             delete_after,
             auto_epoch,
             read_leases: Default::default(),
+            rewrite_plain: false,
             page_size,
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

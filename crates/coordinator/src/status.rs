@@ -42,6 +42,7 @@ impl Coordinator {
         status.warnings.extend(self.recent_deletions.warning());
         status.warnings.extend(self.snapshot_age.warning());
         status.snapshot_age_seconds = self.snapshot_age.seconds();
+        status.plain_bytes = self.plain_bytes.get();
         self.name_losses(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
@@ -132,6 +133,7 @@ pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
         address: member.profile.address.clone(),
         unready_slices: share.unready,
         version: None,
+        unreadable: member.is_unreadable,
         leaving: member.leaving,
         fault: member.fault(),
         fault_seconds: lasted(member).map(|time| time.as_secs()),
@@ -199,6 +201,8 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
         left_out_at: fleet.left_out_nodes().map(|it| it.profile.into()).collect(),
         plan_warnings: vec![],
         snapshot_age_seconds: None,
+        plain_bytes: None,
+        rewrites_plain: fleet.settings.rewrite_plain,
         read_back_turns: fleet.settings.read_back_turns.0,
         scale_model: fleet.settings.scale_model,
     }

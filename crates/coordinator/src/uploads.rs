@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    AckKeys, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
+    AckKeys, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, Stripe, StripeId,
+    UploadId,
     catalog::{CatalogError, Checked, Duplicate, Source},
     fleet::NoQuorum,
     to_coordinator::{
@@ -271,7 +272,7 @@ pub enum DedupDecision {
     NewBlob,
     /// The blob is a duplicate. The existing stripes stay, since readers may be using them.
     Dropped,
-    /// The editor has brought the only safe copy, and is about to be told that it is safe.
+    /// The editor has brought the only safe copy, or the only encrypted one, and is about to be told so.
     Replacement,
 }
 
@@ -292,6 +293,10 @@ pub async fn dedup_decision(
         return Ok(DedupDecision::Replacement);
     }
     let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
+    // It is no less safe than it would be as a new blob.
+    if !old.is_encrypted() && stripes_sent(txn, source).await?.iter().all(|it| it.key().is_some()) {
+        return Ok(DedupDecision::Replacement);
+    }
     let fleet = txn.fleet();
     match source.duplicate {
         _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code.quorum())) => {
@@ -304,6 +309,16 @@ pub async fn dedup_decision(
         Duplicate::Unexamined => Err(CatalogError::Doubt.into()),
         _ => Ok(DedupDecision::Dropped),
     }
+}
+
+/// Those of a blob that has yet to be entered.
+pub async fn stripes_sent(txn: &mut Txn, source: &Source) -> ledger::Result<Vec<Stripe>> {
+    let uncertified = source.uncertified.iter().map(Arc::as_ref).chain([&source.last]);
+    let mut all = BTreeMap::from_iter(uncertified.map(|it| (it.stripe.id, it.stripe)));
+    for owner in [source.upload.into()].into_iter().chain(source.multipart.map(Owner::Multipart)) {
+        all.extend(txn.stripes_of(owner).await?.iter().map(|it| (it.stripe.id, it.stripe)));
+    }
+    Ok(source.stripes.iter().filter_map(|it| all.get(it)).copied().collect())
 }
 
 /// Makes a blob of an owner's stripes, if the dedup decision says so. The caller must add a

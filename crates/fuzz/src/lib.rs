@@ -36,6 +36,7 @@ macro_rules! each_call {
             coordinator: Idempotent<protocol::usage::SetQuota>, protocol::usage::GetUsage, protocol::usage::CheckRoom;
             coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot, protocol::keys::ChangeKeys, protocol::keys::GetKeys;
             coordinator: Idempotent<protocol::sign_on::SetIssuer>, Idempotent<protocol::sign_on::SignIn>;
+            coordinator: protocol::plain::TakePlainBlobs, protocol::plain::ReplacePlain;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, IsEtagTaken, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;

@@ -216,6 +216,7 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             read_leases: Default::default(),
+            rewrite_plain: false,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -351,6 +351,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', piece.clone()),
         spell(b'c', AddPiece { previous: last, piece, next: None, seen: commit_number }),
         spell(b'c', FinishSnapshot { last }),
+        spell(b'c', protocol::plain::TakePlainBlobs { session: UPLOAD.session, gives_back: None }),
+        spell(b'c', {
+            let blob =
+                protocol::Blob { id: protocol::ContentId([1; 32]), size: 0, stripes: vec![] };
+            let read = protocol::SavedBlob::new(&blob, false);
+            protocol::plain::ReplacePlain { read, upload: UPLOAD, stripes: vec![] }
+        }),
         spell(b'c', protocol::edits::CopyUnsaved { seen: commit_number, after: row }),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),

@@ -134,7 +134,8 @@ impl Gateway {
                 client.keep_time(),
                 client.keep_telling_of_uses(),
                 client.compare_clocks(&name),
-                client.keep_snapshots()
+                client.keep_snapshots(),
+                client.keep_rewriting()
             )
         }));
         let rule = self.plain_http(None, s3::unparsed);

@@ -29,6 +29,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/23_takedowns.sql"),
     include_str!("../migrations/30_token_uses.sql"),
     include_str!("../migrations/31_usage.sql"),
+    include_str!("../migrations/34_plain.sql"),
 ];
 
 /// How many a cluster of the [oldest version](ClusterVersion::oldest) has. Later ones may meet a ledger
@@ -158,7 +159,7 @@ mod tests {
     fn every_table_is_in_the_catalogs_snapshot_or_is_known_not_to_be() {
         let in_part = "blobs documents";
         let others =
-            "head sessions leases multiparts parts idempotency_keys stripes extents scrubs fscks
+            "head sessions leases plain_leases multiparts parts idempotency_keys stripes extents scrubs fscks
                       findings commits edits edits_head lost_blobs events snapshots snapshot_pieces
                       usage upload_charges";
         let known = [in_part, others].into_iter().flat_map(str::split_whitespace);

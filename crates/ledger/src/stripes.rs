@@ -212,6 +212,7 @@ impl Txn {
     /// Makes stripes live. Their leases must exist.
     pub async fn add_stripes(&mut self, owner: Owner, stripes: &[CertifiedStripe]) -> Result<()> {
         self.insert_rows(owner, stripes);
+        self.count_plain(stripes, 1);
         for CertifiedStripe { stripe, .. } in stripes {
             let bytes = self.stored_len(stripe);
             self.change_lease(Lease::of(stripe.id), |row| {
@@ -326,6 +327,7 @@ impl Txn {
 
     async fn strike_from_leases(&mut self, stripes: &[CertifiedStripe]) -> Result<()> {
         self.fetch_leases(stripes.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
+        self.count_plain(stripes, -1);
         for CertifiedStripe { stripe, .. } in stripes {
             let (id, bytes) = (stripe.id, self.stored_len(stripe));
             self.change_lease(Lease::of(id), |row| {
@@ -339,7 +341,7 @@ impl Txn {
         Ok(())
     }
 
-    fn stored_len(&self, stripe: &Stripe) -> u64 {
+    pub(crate) fn stored_len(&self, stripe: &Stripe) -> u64 {
         stripe.layout(self.fleet().code).stored_len() as u64
     }
 }

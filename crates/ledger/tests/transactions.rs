@@ -39,6 +39,7 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         read_leases: Default::default(),
+        rewrite_plain: false,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -19,6 +19,7 @@ async fn a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock() 
         delete_after: Duration::ZERO,
         auto_epoch: None,
         read_leases: Default::default(),
+        rewrite_plain: false,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -77,6 +77,12 @@ pub struct Status {
     /// Of the newest snapshot of the catalog. A cluster takes its first when it is a day old.
     #[serde(default)]
     pub snapshot_age_seconds: Option<u64>,
+    /// What the live stripes that are not encrypted take on the nodes. It is null until the cluster encrypts.
+    #[serde(default)]
+    pub plain_bytes: Option<u64>,
+    /// The setting `rewrite-plain`.
+    #[serde(default)]
+    pub rewrites_plain: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -183,6 +189,9 @@ pub struct NodeStatus {
     /// Its program's release and commit, once it has said.
     #[serde(default)]
     pub version: Option<String>,
+    /// Its disk has never held plain bytes or the join secret, so it may leave without being erased.
+    #[serde(default)]
+    pub unreadable: bool,
 }
 
 impl NodeStatus {

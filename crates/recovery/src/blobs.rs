@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledger::{Assembled, Candidate, FoundManifest};
-use protocol::{Blob, CertifiedStripe, ContentId, Root, StripeId};
+use protocol::{Blob, CertifiedStripe, ContentId, Quorum, Root, StripeId};
 
 /// The stripes that have one root. Those on the most shards come first.
 #[derive(Default)]
@@ -52,6 +52,7 @@ impl Duplicates {
 pub fn assemble(
     manifests: &[FoundManifest],
     mut candidates: Vec<Candidate>,
+    quorum: Quorum,
     is_readable: impl Fn(StripeId) -> bool,
 ) -> (Assembled, Vec<Wanted>) {
     // Shards don't tell, where the slivers are on nodes that are only read from.
@@ -70,7 +71,14 @@ pub fn assemble(
     for uploads in manifests.chunk_by(|a, b| a.manifest.id == b.manifest.id) {
         let whole = uploads.iter().filter_map(|it| Some((strength(it, &by_root)?, it)));
         let can_be_read = |it: &FoundManifest| it.roots().all(|root| readable.contains(&root));
-        let best = whole.min_by_key(|&(strength, it)| Reverse((can_be_read(it), strength)));
+        // The nodes may still have the plain copy that a rewrite has replaced.
+        let is_safe_and_encrypted = |it: &FoundManifest| {
+            let is_so = |it: &CertifiedStripe| it.stripe.key().is_some() && it.has_quorum(quorum);
+            it.roots().all(|root| is_so(by_root[&root].best()))
+        };
+        let best = whole.min_by_key(|&(strength, it)| {
+            Reverse((can_be_read(it), is_safe_and_encrypted(it), strength))
+        });
         let Some((_, upload)) = best else {
             continue;
         };
@@ -126,6 +134,10 @@ mod tests {
         }
     }
 
+    fn quorum() -> Quorum {
+        Quorum::new(10, 2).unwrap()
+    }
+
     fn manifest(id: u8, size: u64, earlier: &[u8], last: u8) -> FoundManifest {
         let earlier = earlier.iter().map(|&root| Root([root; 32])).collect();
         FoundManifest {
@@ -136,7 +148,7 @@ mod tests {
 
     /// Each blob's stripes, and the shared ones.
     fn numbers(manifests: &[FoundManifest], stripes: Vec<Candidate>) -> (Vec<Vec<u64>>, Vec<u64>) {
-        let (Assembled { blobs, shared, .. }, _) = assemble(manifests, stripes, |_| true);
+        let (Assembled { blobs, shared, .. }, _) = assemble(manifests, stripes, quorum(), |_| true);
         let of = |blob: &Blob| blob.stripes.iter().map(|it| it.stripe.id.number.0).collect();
         (blobs.iter().map(of).collect(), shared.keys().map(|id| id.number.0).collect())
     }
@@ -170,7 +182,8 @@ mod tests {
             ([manifest(7, 6, &[], 1)], [manifest(7, 6, &[], 1), manifest(7, 6, &[], 2)]);
         for (manifests, root) in [(&alike[..], 1), (&apart, 2)] {
             let all = vec![stripe(0, 1, 6, 0), stripe(1, root, 6, 0)];
-            let (Assembled { blobs, .. }, _) = assemble(manifests, all, |id| id.number.0 == 1);
+            let (Assembled { blobs, .. }, _) =
+                assemble(manifests, all, quorum(), |id| id.number.0 == 1);
             assert_eq!(blobs[0].stripes[0].stripe.id.number.0, 1);
         }
     }

@@ -227,6 +227,7 @@ pub fn recover(
         let is_to_leave = node.disk.is_some_and(|it| progress.retired_disks.contains(&it));
         (member.disk, member.leaving) = (node.disk, node.has_retired || is_to_leave);
     }
+    backup.into_iter().for_each(|it| fleet.recall_unreadable_disks(it));
     fleet.keys = keys(nodes, backup, secrets);
     fleet.epoch =
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + Fleet::EPOCHS_SKIPPED);

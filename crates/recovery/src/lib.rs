@@ -699,13 +699,18 @@ impl Rebuild {
         let ruined = self.ruined_garbage(&manifests).await?;
         manifests.retain(|it| !ruined.contains(&it.manifest.id));
         let is_readable = |id| weak.get(&id) != Some(&false);
-        let (mut assembled, wanted) =
-            blobs::assemble(&manifests, self.remains.candidates(&manifests).await?, is_readable);
+        let quorum = self.nodes.high_water_mark.code.quorum();
+        let (mut assembled, wanted) = blobs::assemble(
+            &manifests,
+            self.remains.candidates(&manifests).await?,
+            quorum,
+            is_readable,
+        );
         if !wanted.is_empty() {
             self.unshare(wanted).await?;
             progress.last_block = self.progress.last_block;
             let candidates = self.remains.candidates(&manifests).await?;
-            (assembled, _) = blobs::assemble(&manifests, candidates, is_readable);
+            (assembled, _) = blobs::assemble(&manifests, candidates, quorum, is_readable);
         }
         for it in assembled.blobs.iter().flat_map(|blob| &blob.stripes) {
             let id @ StripeId { volume, .. } = it.stripe.id;

@@ -30,8 +30,6 @@ answers! {
         Ok(GetBucketPolicyStatusOutput { policy_status: Some(PolicyStatus { is_public: Some(false) }) });
     delete_bucket_policy(DeleteBucketPolicyInput) -> DeleteBucketPolicyOutput =
         Ok(Default::default());
-    get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput =
-        Err(s3_error!(ServerSideEncryptionConfigurationNotFoundError, "no bucket is encrypted"));
     delete_bucket_encryption(DeleteBucketEncryptionInput) -> DeleteBucketEncryptionOutput =
         Ok(Default::default());
     get_bucket_website(GetBucketWebsiteInput) -> GetBucketWebsiteOutput =
@@ -49,7 +47,7 @@ answers! {
 }
 
 impl Archive {
-    async fn if_bucket_exists<T>(&self, bucket: String, mut answer: S3Result<T>) -> Reply<T> {
+    pub async fn if_bucket_exists<T>(&self, bucket: String, mut answer: S3Result<T>) -> Reply<T> {
         self.client.ask(&GetBucket(bucket)).await?;
         // `s3s` has 400 for one of them.
         if let Err(none) = &mut answer {

@@ -20,7 +20,7 @@ use crate::{
     charge_answer, chunks,
     cors::{Cors, CrossOrigin},
     detour::Detour,
-    early, errors, form, head, no_body, parts,
+    early, encryption, errors, form, head, no_body, parts,
     restate::restate,
     s5cmd::PageRequest,
     signing,
@@ -63,7 +63,8 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
 async fn answer(front: Front, request: Request) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     let client = front.client.clone();
-    let response = finish(forward(front, request).await, is_read).await;
+    let mut response = finish(forward(front, request).await, is_read).await;
+    encryption::show(&client, response.headers_mut()).await;
     // This comes last, since a copy of the answer would not be counted.
     match charge_answer(&client, response).await {
         Ok(response) => early::fill_in(response),

@@ -47,6 +47,7 @@ impl Archive {
         S3Request { input, headers, .. }: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
         let name = terms::name(&input.bucket, &input.key)?;
+        let server_side_encryption = self.encryption(&headers)?;
         self.precheck_overwrite(&name, &terms::expect(&headers, &self.grant, &name)?, None).await?;
         let attributes = self.attributes(&name, &headers, input.metadata).await?;
         let algorithm = input.checksum_algorithm.map(|name| checksum::named(name.as_str()));
@@ -78,6 +79,7 @@ impl Archive {
             bucket: Some(input.bucket),
             key: crate::xml::repeated(input.key),
             upload_id: Some(id.to_string()),
+            server_side_encryption,
             checksum_algorithm: algorithm.map(checksum::name_of),
             checksum_type: algorithm.map(|_| checksum::kind(composite)),
             ..Default::default()
@@ -90,10 +92,14 @@ impl Archive {
     ) -> Reply<UploadPartOutput> {
         let S3Request { input, headers, trailing_headers, .. } = request;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        let server_side_encryption = self.encryption(&headers)?;
         let incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let part = self.save_part(target, input.part_number, incoming, None).await?;
-        let mut output =
-            UploadPartOutput { e_tag: etag(&hex::encode(part.md5.await)), ..Default::default() };
+        let mut output = UploadPartOutput {
+            e_tag: etag(&hex::encode(part.md5.await)),
+            server_side_encryption,
+            ..Default::default()
+        };
         checksum::fill(fields!(output &mut), part.checksum.as_ref());
         Ok(S3Response::new(output))
     }

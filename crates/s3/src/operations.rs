@@ -16,7 +16,14 @@ use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use telemetry::RequestContext;
 
-use crate::{Archive, buckets::REGIONS, detour, read::source_name, terms::OWNER};
+use crate::{
+    Archive,
+    buckets::REGIONS,
+    detour,
+    encryption::{AES256, ENCRYPTION},
+    read::source_name,
+    terms::OWNER,
+};
 
 pub struct Operation {
     pub right: Right,
@@ -42,7 +49,7 @@ const INERT: &str = "?x-id x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-
 /// step that it is for.
 const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algorithm \
     x-amz-checksum-type x-amz-sdk-checksum-algorithm x-amz-object-lock-mode \
-    x-amz-object-lock-retain-until-date";
+    x-amz-object-lock-retain-until-date x-amz-server-side-encryption";
 
 /// What a HEAD says of an object, and s3cmd sends back in a copy. It asks for nothing.
 const ECHOED: &str = "x-amz-tagging-count x-amz-mp-parts-count x-amz-missing-meta x-amz-request-id";
@@ -85,12 +92,13 @@ const CLASSES: &[&str] = &[
 ];
 
 /// Settings of which there is only one kind here, and the words that ask for that.
-pub const ONLY: [(&str, &[&str]); 11] = [
+pub const ONLY: [(&str, &[&str]); 12] = [
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", ""]),
     ("x-amz-storage-class", CLASSES),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-bucket-namespace", &["global"]),
     ("x-amz-object-lock-event-hold", &["OFF"]),
+    (ENCRYPTION, &[AES256]),
     ("x-amz-server-side-encryption-bucket-key-enabled", &["false", "False"]),
     ("x-amz-expected-bucket-owner", &[OWNER]),
     ("x-amz-source-expected-bucket-owner", &[OWNER]),

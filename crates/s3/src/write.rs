@@ -40,6 +40,7 @@ enum Copied {
 impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, extensions, .. } = request;
+        self.encryption(&headers)?;
         let is_form = extensions.get::<form::FormFile>().is_some();
         let name = terms::name(&input.bucket, &input.key)?;
         let expect = terms::expect(&headers, &self.grant, &name)?;
@@ -208,6 +209,8 @@ impl Archive {
             let why = "too few nodes have the source's bytes";
             return Ok(Copied::BytesGone(client::Error::unavailable(protocol::Cause::Nodes, why)));
         }
+
+        self.check_copy_is_as_asked(headers, source.blob).await?;
 
         // The ledger would refuse it for an object that is lost, too.
         if let Expect::Nothing = expect {

@@ -112,6 +112,9 @@ pub struct Filter {
     /// Only those that have a fault and are not retired, even if they have been replaced
     #[arg(long)]
     sick: bool,
+    /// Only those whose disks may have held plain bytes or the join secret, and must be erased
+    #[arg(long)]
+    readable: bool,
 }
 
 fn states() -> impl TypedValueParser<Value = NodeState> {
@@ -128,6 +131,7 @@ impl Filter {
         nodes.retain(|node| self.states.is_empty() || self.states.contains(&node.state));
         nodes.retain(|node| !self.unready || is_unready(node));
         nodes.retain(|node| !self.sick || node.is_sick());
+        nodes.retain(|node| !self.readable || !node.unreadable);
         Ok(in_order(nodes))
     }
 }

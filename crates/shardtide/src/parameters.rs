@@ -251,6 +251,7 @@ impl SettingsArgs {
             delete_after,
             auto_epoch,
             read_leases: read_leases.unwrap_or_default(),
+            rewrite_plain: false,
             page_size: Default::default(),
             least_grace,
             longest_lock: longest_lock.unwrap_or(Settings::LONGEST_LOCK),

@@ -25,6 +25,7 @@ pub fn describe(status: &Status) -> String {
     let mut facts = changing_facts(status);
     let age = status.snapshot_age_seconds.map(|it| time(it as f64));
     facts.extend(age.map(|age| ("Snapshot", format!("of the catalog, {age} old"))));
+    facts.extend(plain(status));
     facts.extend([
         ("Code", format!("{shards} shards, of which {tolerate} may fail; {code}")),
         ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
@@ -37,6 +38,26 @@ pub fn describe(status: &Status) -> String {
     parts.extend(warnings.map(|warning| format!("Warning: {warning}\n")));
     parts.push(notable(&status.nodes));
     parts.join("\n")
+}
+
+/// It says nothing until the cluster encrypts, or once no trace of the time before is left.
+fn plain(status: &Status) -> Vec<(&'static str, String)> {
+    let Some(bytes) = status.plain_bytes else { return vec![] };
+    let rewrite = match status.rewrites_plain {
+        true => "gateways rewrite that between changes",
+        false => "`shardtide settings rewrite-plain on` encrypts that",
+    };
+    let mut facts = Vec::from_iter(
+        (bytes > 0).then(|| ("Plain", format!("{} on disk; {rewrite}", size(bytes)))),
+    );
+    let readable = status.nodes.iter().filter(|node| !node.unreadable && !node.is_history());
+    let readable =
+        Vec::from_iter(nodes::in_order(readable.collect()).iter().map(|it| it.name.clone()));
+    if !readable.is_empty() {
+        let why = "may have held plain bytes or the join secret";
+        facts.push(("Must erase", format!("{}: {why}", few(&readable, 3))));
+    }
+    facts
 }
 
 pub fn code(status: &Status) -> String {

@@ -171,6 +171,7 @@ impl Scenario {
                 auto_epoch,
                 // By default no fleet of this size has a group.
                 read_leases: one_of(&[ReadLeases::Always, ReadLeases::Always, ReadLeases::Auto]),
+                rewrite_plain: false,
                 // From a lease or an extent at a time.
                 page_size: one_of(&[
                     PageSize(1),
@@ -245,6 +246,7 @@ impl Scenario {
                 delete_after: Duration::ZERO,
                 auto_epoch: None,
                 read_leases: Default::default(),
+                rewrite_plain: false,
                 page_size: Default::default(),
                 least_grace: Duration::ZERO,
                 longest_lock: Settings::LONGEST_LOCK,

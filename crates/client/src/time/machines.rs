@@ -103,6 +103,7 @@ pub mod tests {
             delete_after: Default::default(),
             auto_epoch: None,
             read_leases: Default::default(),
+            rewrite_plain: false,
             page_size: Default::default(),
             least_grace: Default::default(),
             longest_lock: Settings::LONGEST_LOCK,

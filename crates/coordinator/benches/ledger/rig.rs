@@ -74,6 +74,7 @@ impl Bench {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             read_leases: Default::default(),
+            rewrite_plain: false,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

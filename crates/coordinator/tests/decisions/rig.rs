@@ -119,6 +119,7 @@ impl Desk {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             read_leases: Default::default(),
+            rewrite_plain: false,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -35,6 +35,7 @@ const CLEARED: &[&str] = &[
     "stripes",
     "extents",
     "leases",
+    "plain_leases",
     "sessions",
     "multiparts",
     "parts",

@@ -39,6 +39,7 @@ impl Fleet {
             maintenance_until: None,
             lost_a_disk_in: None,
             absence: Default::default(),
+            is_unreadable: self.is_all_encrypted,
             ..*member
         };
         self.forgot = commit_number;

@@ -18,6 +18,7 @@ mod margin;
 mod mark_replicas;
 mod pace;
 pub(crate) mod packed;
+mod plain;
 mod read_back;
 mod roll;
 mod schedule;
@@ -132,6 +133,9 @@ pub struct Fleet {
     pub left_out_profiles: BTreeMap<String, Profile>,
     #[serde(default)]
     pub data_keys: crate::keys::LedgerKeys,
+    /// No live stripe is plain, and no new one can be.
+    #[serde(default)]
+    pub is_all_encrypted: bool,
 }
 
 /// What a node says of itself.
@@ -201,6 +205,9 @@ pub struct Member {
     pub newest_version: ClusterVersion,
     #[serde(default)]
     pub absence: Absence,
+    /// Its disk has never held a plain stripe or the join secret, and so needs no erasing.
+    #[serde(default)]
+    pub is_unreadable: bool,
 }
 
 /// Who has one slice.
@@ -389,6 +396,7 @@ impl Fleet {
             left_out: BTreeMap::new(),
             left_out_profiles: BTreeMap::new(),
             data_keys: Default::default(),
+            is_all_encrypted: false,
             strangers: vec![],
             spared: Spared::default(),
             spared_since: Duration::ZERO,
@@ -512,6 +520,7 @@ impl Fleet {
             disk: None,
             newest_version: ClusterVersion::default(),
             absence: earlier.map(|member| member.absence.clone()).unwrap_or_default(),
+            is_unreadable: earlier.map_or(self.is_all_encrypted, |member| member.is_unreadable),
         };
         let Some(earlier) = self.members.get_mut(node.index()) else {
             self.members.push(member);

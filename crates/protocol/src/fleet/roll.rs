@@ -192,6 +192,7 @@ impl Fleet {
     pub fn note_secret(&mut self, node: NodeId, serial: Option<Serial>) {
         let member = &mut self.members[node.index()];
         member.uses_own_secret = serial.is_some();
+        member.is_unreadable &= serial.is_some();
         member.serial = self.left_out.remove(&member.profile.name).or(member.serial);
         let earlier = serial.and_then(|serial| member.serial.replace(serial));
         earlier.filter(|&it| Some(it) != serial).into_iter().for_each(|it| self.ended.insert(it));

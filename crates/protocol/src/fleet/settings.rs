@@ -49,6 +49,10 @@ pub struct Settings {
     pub longest_lock: Duration,
     #[serde(default)]
     pub read_leases: ReadLeases,
+    /// Gateways rewrite the [plain blobs](crate::plain), so that those are encrypted too. It is off until an
+    /// operator asks, since it reads and writes the whole archive (`journal/plain-blobs.md`).
+    #[serde(default)]
+    pub rewrite_plain: bool,
 }
 
 fn longest_lock() -> Duration {
@@ -75,6 +79,7 @@ impl Settings {
             Setting::ReadBackTurns(self.read_back_turns),
             Setting::LongestLock(self.longest_lock),
             Setting::ReadLeases(self.read_leases),
+            Setting::RewritePlain(self.rewrite_plain),
         ]
     }
 
@@ -114,6 +119,7 @@ impl Settings {
             Setting::ReadBackTurns(turns) => self.read_back_turns = turns,
             Setting::LongestLock(time) => self.longest_lock = time,
             Setting::ReadLeases(when) => self.read_leases = when,
+            Setting::RewritePlain(is_on) => self.rewrite_plain = is_on,
         }
         self
     }
@@ -130,12 +136,14 @@ pub enum Setting {
     ReadBackTurns(Turns),
     LongestLock(Duration),
     ReadLeases(ReadLeases),
+    RewritePlain(bool),
 }
 
 impl Setting {
     /// Whether every program that works with this version can read it.
     pub fn is_known_in(self, version: ClusterVersion) -> bool {
-        version >= ClusterVersion::V13 || !matches!(self, Setting::ReadLeases(_))
+        version >= ClusterVersion::V13
+            || !matches!(self, Setting::ReadLeases(_) | Setting::RewritePlain(_))
     }
 
     /// Also that of its flag.
@@ -149,6 +157,7 @@ impl Setting {
             Setting::ReadBackTurns(_) => "read-back-turns",
             Setting::LongestLock(_) => "longest-lock",
             Setting::ReadLeases(_) => "read-leases",
+            Setting::RewritePlain(_) => "rewrite-plain",
         }
     }
 
@@ -163,6 +172,7 @@ impl Setting {
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
             Setting::ReadBackTurns(turns) => turns.to_string(),
             Setting::ReadLeases(when) => when.to_string(),
+            Setting::RewritePlain(is_on) => if is_on { "on" } else { "off" }.into(),
         };
         text.replace(' ', "")
     }
@@ -182,6 +192,10 @@ impl Setting {
             Setting::LeastGrace(_) => Setting::LeastGrace(time()?),
             Setting::LongestLock(_) => Setting::LongestLock(time()?),
             Setting::ReadLeases(_) => Setting::ReadLeases(text.parse().map_err(|why| bad(&why))?),
+            Setting::RewritePlain(_) => match text {
+                "on" | "off" => Setting::RewritePlain(text == "on"),
+                _ => return Err(bad(&"it is on or off")),
+            },
             Setting::ReadBackTurns(_) => {
                 Setting::ReadBackTurns(text.parse().map_err(|why| bad(&why))?)
             }
@@ -327,6 +341,7 @@ mod tests {
             ("least-grace", "30d"),
             ("read-back-turns", "8"),
             ("read-leases", "never"),
+            ("rewrite-plain", "on"),
         ] {
             let (before, mut fleet, new) =
                 (formed().settings, formed(), typed(name, value).unwrap());
@@ -351,6 +366,7 @@ mod tests {
             ("auto-epoch", "1001y", "at most"),
             ("auto-epoch", "0s", "never"),
             ("repair-rate", "0", "heal"),
+            ("rewrite-plain", "yes", "on or off"),
             ("read-leases", "off", "auto, never or always"),
             ("read-back-turns", "0", "from 1 to 32"),
             ("read-back-turns", "33", "from 1 to 32"),

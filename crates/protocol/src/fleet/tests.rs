@@ -27,6 +27,7 @@ pub fn formed() -> Fleet {
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
         read_leases: Default::default(),
+        rewrite_plain: false,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -132,6 +132,7 @@ pub fn founded() -> Fleet {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         read_leases: Default::default(),
+        rewrite_plain: false,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -128,6 +128,8 @@ static WORKERS: LazyLock<Option<Workers>> = LazyLock::new(|| {
     start_thread(true).then(|| Workers { kernel, queue, has_work: Condvar::new() })
 });
 
+/// The simulator has no S3.
+#[allow(clippy::disallowed_methods)]
 fn start_thread(stays: bool) -> bool {
     let work = move || WORKERS.iter().for_each(|it| it.work(stays));
     thread::Builder::new().name("md5".into()).spawn(work).is_ok()

@@ -61,6 +61,7 @@ mod order_of_edits;
 mod other_clusters;
 mod overload;
 mod package;
+mod plain_blobs;
 mod privileges;
 mod processes;
 mod proxies;

@@ -31,7 +31,8 @@ fn settings_are_shown_and_changed_and_bad_ones_are_refused() {
         "longest-lock",
         "read-back-turns",
         "read-leases",
-        "repair-rate"
+        "repair-rate",
+        "rewrite-plain"
     ]));
     cluster.run("settings shards 5").fails(2, "there are auto-epoch, ");
     cluster.run("settings dead-after soon").fails(1, "dead-after can't be \"soon\"");

@@ -5,10 +5,9 @@ from rig import Case
 
 
 class FixedSettings(Case):
-    def test_a_bucket_has_no_policy_and_no_encryption(self):
+    def test_a_bucket_has_no_policy(self):
         for call, code in [
             (self.s3.get_bucket_policy, "NoSuchBucketPolicy"),
-            (self.s3.get_bucket_encryption, "ServerSideEncryptionConfigurationNotFoundError"),
             (self.s3.get_bucket_website, "NoSuchWebsiteConfiguration"),
             (self.s3.get_bucket_replication, "ReplicationConfigurationNotFoundError"),
         ]:
@@ -18,6 +17,24 @@ class FixedSettings(Case):
             self.assertEqual((answer["ResponseMetadata"]["HTTPStatusCode"], answer["Error"]["Code"]), (404, code))
             self.refused("NoSuchBucket", call, Bucket="missing")
         self.assertFalse(self.s3.get_bucket_policy_status(Bucket=self.bucket)["PolicyStatus"]["IsPublic"])
+
+    def test_everything_is_encrypted_whether_or_not_that_is_asked(self):
+        [rule] = self.s3.get_bucket_encryption(Bucket=self.bucket)["ServerSideEncryptionConfiguration"]["Rules"]
+        self.assertEqual(rule["ApplyServerSideEncryptionByDefault"], {"SSEAlgorithm": "AES256"})
+        self.refused("NoSuchBucket", self.s3.get_bucket_encryption, Bucket="missing")
+        for asked in {}, {"ServerSideEncryption": "AES256"}:
+            begun = self.s3.create_multipart_upload(**self.at("parts"), **asked)
+            upload = self.at("parts") | {"UploadId": begun["UploadId"]}
+            answers = [
+                begun,
+                self.s3.upload_part(**upload, PartNumber=1, Body=b"reel"),
+                self.put("a", b"master", **asked),
+                self.s3.copy_object(**self.at("b"), CopySource=self.at("a"), **asked),
+                self.s3.head_object(**self.at("b")),
+                self.s3.get_object(**self.at("a")),
+            ]
+            self.assertEqual([it.get("ServerSideEncryption") for it in answers], ["AES256"] * len(answers))
+        self.refused("NotImplemented", self.put, "a", b"master", SSECustomerAlgorithm="AES256", SSECustomerKey="k" * 32)
 
     def test_the_only_acl_is_private(self):
         self.put("a", b"master")

@@ -66,7 +66,7 @@ class Links(Case):
             self.assertEqual(send("GET", link.replace(f"&{name}=", f"%26{name}%3D")), FORGED)
 
     def test_a_default_link_cannot_ask_for_what_is_not_supported(self):
-        for signed, header in ({"ACL": "public-read"}, "x-amz-acl"), ({"ServerSideEncryption": "AES256"}, "x-amz-server-side-encryption"):
+        for signed, header in ({"ACL": "public-read"}, "x-amz-acl"), ({"ServerSideEncryption": "aws:kms"}, "x-amz-server-side-encryption"):
             self.assertEqual(send("PUT", self.link(**signed), BODY, dict.fromkeys([header], *signed.values())), (501, "NotImplemented"))
 
     def test_a_default_link_keeps_its_condition(self):

@@ -127,7 +127,7 @@ class Posts(Case):
         self.fails(403, "SignatureDoesNotMatch", post(form, b"take", changed))
         self.fails(403, "AccessDenied", post(self.form(ExpiresIn=-5), b"take"))
         self.fails(403, "InvalidAccessKeyId", post(self.form(s3=client(key=S3 | {"access_key": "0" * 24})), b""))
-        for fields in {"acl": "public-read"}, {"x-amz-server-side-encryption": "AES256"}, {"x-amz-copy-source": "b/k"}:
+        for fields in {"acl": "public-read"}, {"x-amz-server-side-encryption": "aws:kms"}, {"x-amz-copy-source": "b/k"}:
             self.fails(501, "NotImplemented", post(self.form(fields=fields), b"take"))
 
     def test_a_file_that_is_cut_short_or_not_as_promised_is_not_stored(self):

@@ -131,7 +131,7 @@ class Refusals(Case):
     def test_what_is_not_supported_says_so(self):
         for more in (
             {"ACL": "public-read"},
-            {"ServerSideEncryption": "AES256"},
+            {"ServerSideEncryption": "aws:kms"},
             {"StorageClass": "GLACIER"},
             {"IfNoneMatch": '"etag"'},
         ):
