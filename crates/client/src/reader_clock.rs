@@ -32,6 +32,13 @@ impl ReaderClock {
         self.began.elapsed().saturating_sub(self.gateways)
     }
 
+    /// For work that is not the reader's fault.
+    pub fn time_gateway<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), work());
+        self.gateways += began.elapsed();
+        outcome
+    }
+
     /// Afterwards it goes to the back of the queue for a processor, to see how long that is.
     pub async fn await_reader<T>(&mut self, room: impl Future<Output = T>) -> T {
         self.await_then_sample(room, yield_now()).await

@@ -234,22 +234,23 @@ impl<'a> Sealing<'a> {
 }
 
 /// Gives the plain bytes of an encrypted stripe.
-pub struct Decryptor<'a> {
-    trailer: &'a [u8],
+pub struct Decryptor {
+    /// Up to the chaining values.
+    trailer: Vec<u8>,
     body_len: usize,
     cipher: Cipher,
     place: Place,
     values: Vec<ChainingValue>,
 }
 
-impl<'a> Decryptor<'a> {
+impl Decryptor {
     /// The trailer has matched the root. So if it doesn't open, the key is wrong, and nothing has rotted.
-    pub fn new(tree: &Tree<'a>, key: &DataKey) -> Result<Decryptor<'a>, MissingKey> {
-        let (stripe, trailer) = (tree.stripe, tree.bytes);
+    pub fn new(tree: &Tree, key: &DataKey) -> Result<Decryptor, MissingKey> {
+        let (stripe, trailer) = (tree.stripe, &tree.bytes[..]);
         let wrong = MissingKey(stripe.key().expect("the stripe is encrypted"));
         let (body_len, data_len) = (stripe.body_len(), stripe.data_len as usize);
         let cipher = key.cipher(PURPOSE, trailer.first_chunk().expect("its length was checked"));
-        let rest = &trailer[SALT_LEN + body_len.div_ceil(BLOCK) * ENTRY_LEN..];
+        let (trailer, rest) = trailer.split_at(SALT_LEN + body_len.div_ceil(BLOCK) * ENTRY_LEN);
         let (values, tag) = rest.split_last_chunk().expect("its length was checked");
         let mut values = values.to_vec();
         if !cipher.decrypt(NUMBER_OF_VALUES, &mut values, tag) {
@@ -257,7 +258,13 @@ impl<'a> Decryptor<'a> {
         }
         let (offset, values) = values.split_first_chunk().expect("its length was checked");
         let place = Place { offset: u64::from_le_bytes(*offset), data_len };
-        Ok(Decryptor { trailer, body_len, cipher, place, values: values.as_chunks().0.to_vec() })
+        Ok(Decryptor {
+            trailer: trailer.into(),
+            body_len,
+            cipher,
+            place,
+            values: values.as_chunks().0.to_vec(),
+        })
     }
 
     /// Takes data that [`Decryptor::decrypt`] has given, from `start` on. It hashes next to none of that
@@ -276,7 +283,7 @@ impl<'a> Decryptor<'a> {
     pub fn decrypt(&self, start: usize, blocks: &mut [u8]) -> Result<(), Damaged> {
         for (block, at) in blocks.chunks_mut(BLOCK).zip((start..).step_by(BLOCK)) {
             let index = at / BLOCK;
-            let tag = || entry(self.trailer, index).last_chunk().expect("a tag ends it");
+            let tag = || entry(&self.trailer, index).last_chunk().expect("a tag ends it");
             let is_sound = at < self.body_len
                 && self.cipher.decrypt(index as u64, block, tag())
                 && self.place.value(index, block).as_ref() == self.values.get(index);
