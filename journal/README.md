@@ -28,6 +28,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [cost-of-a-call](cost-of-a-call.md): the least that a call to a sleeping node can cost, and how near we are.
 - [unsafe-ledger](unsafe-ledger.md): refusing a PostgreSQL that may lose commits, bare mount points and plain HTTP.
 - [encryption](encryption.md): the data keys, why they outlast the ledger and the nodes, and the format of an encrypted stripe.
+- [plain-blobs](plain-blobs.md): counting and rewriting what was stored before that, and which disks to erase.
 - [node-secrets](node-secrets.md): a secret for each node, how it ends, and why a node can't make up a mark.
 - [encoding](encoding.md): messages and records that neighbouring versions can both read.
 - [floods](floods.md): one rule for connections that never authenticate, and the memory of unfinished S3 requests.

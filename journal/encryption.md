@@ -77,21 +77,11 @@ A node that has removals under another key than the gateway's answers as if it h
 
 The signature covers the key's ID. So a rebuild stops at a page whose key it lacks only if the cluster has signed that, and never calls it a gap.
 
-## What it broke, and what is left
+## What it broke
 
 Of 151 cluster tests that were picked as the likeliest, six failed. Three looked for plain bytes on a disk, and three replaced the join secret in one step or gave a coordinator another cluster's ledger. That a secret can't be swapped any more is meant.
 Stand-ins for nodes have to answer `StoreKeys`, or no edit is ever confirmed. The gateway then says that the ledger is unreachable, which misleads: only the coordinator's log names the keys.
 
-`no_disk_shows_a_sidecar_a_name_or_a_content_id` fails on the program from before, with a bucket's name in `edits-1`. The keys have a property test over interruptions and restores, and no model check. What encryption costs has not been timed.
+`no_disk_shows_a_sidecar_a_name_or_a_content_id` fails on the program from before, with a bucket's name in `edits-1`. The keys have a property test over interruptions and restores, and no model check.
 
-[Hashing once](hashing-once.md) came afterwards.
-
-### Old blobs
-
-None of this is built.
-
-- **The encrypted copy wins.** `dedup_decision` still drops an upload for a plain duplicate. Make it a `Replacement` if the old blob has a stripe with no key and the new last stripe has one. It inherits [sexton-2](bugs/sexton-2.md).
-- **Counting plain bytes.** Count the plain ones, and not the encrypted, so that no new upload writes anything. Set a document to `head.bytes` at `upgrade --finish` and to zero when a scan clears the ledger, and change it where a blob's row is added, replaced or removed. A rewrite's last pass then corrects it.
-- **The rewrite** can be a gateway's task, as snapshots are. It needs a commit of its own that replaces only the stripes that were read, adds no hold, and keeps the dates. `Stripe::key` lets it take an old key's stripes too.
-- **S3's `AES256` header** is true only once the first of these is done. A read can report it from the roots.
-- **`status`** should name the disks that were in use before the upgrade, since their freed blocks and old pages stay plain.
+[Hashing once](hashing-once.md) and [the blobs from before](plain-blobs.md) came afterwards.

@@ -8,6 +8,8 @@ Promise. **Open. Found by** an independent test of the fix of [herald-1](herald-
 
 **Cause.** `Client::choose_copy` replaces a sound copy that the nodes haven't read in time, and they delete it. Other gateways remember its stripes, and only the ledger could tell them of the new ones. A download that is under way turns to the new copy, if the ledger is there.
 
+[The encrypted copy](../plain-blobs.md) replaces a plain one in the same way, on any disk, whether an upload or a rewrite brings it.
+
 **Fix.** None. To keep a copy that nobody has read would bring back herald-1, which loses data.
 
 **Test.** [The script](../../tests/regression/disks/a-repeated-upload-makes-a-known-blob-unreadable-in-an-outage.py).
