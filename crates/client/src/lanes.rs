@@ -19,8 +19,8 @@ use protocol::{
     processes::{Announce, GetTargets},
     rights::{EditToken, SetGroup},
     to_coordinator::{
-        Attest, Certify, CertifyMany, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew,
-        RevokeToken, Watch,
+        Attest, Certify, CertifyMany, GetCertificate, GetStatus, LookupOnStandby, PlanEpoch,
+        PreviewEpoch, Renew, RevokeToken, Watch,
     },
 };
 use wire::AnyOf;
@@ -46,12 +46,14 @@ pub enum Lane {
     Reports,
     /// Batches of them wait for turns at the coordinator, which lookups must not wait behind.
     Deletions,
+    /// The other lanes may be full of calls that wait for the primary.
+    Standby,
     Other,
 }
 
 impl Lane {
     /// In the order of their declaration.
-    const PLACES: [usize; 10] = [8, 8, 64, 512, 8, 16, 16, 2, 64, 256];
+    const PLACES: [usize; 11] = [8, 8, 64, 512, 8, 16, 16, 2, 64, 8, 256];
 
     pub fn of<C: Call>() -> Lane {
         match C::KIND {
@@ -79,6 +81,7 @@ impl Lane {
             | GetFixity::KIND => Lane::Listings,
             GetMultipart::KIND | protocol::rehashed::KeepSubtrees::KIND => Lane::Parts,
             ListFixity::KIND | PlanEpoch::KIND | PreviewEpoch::KIND => Lane::Reports,
+            LookupOnStandby::KIND => Lane::Standby,
             _ => Lane::Other,
         }
     }
@@ -115,7 +118,7 @@ impl Lanes {
         let places = &self.places[lane as usize];
         let place = match lane {
             // Lookups come before admission, and may be a flood of their own.
-            Lane::Other => places.take_unless_behind(1).await,
+            Lane::Other | Lane::Standby => places.take_unless_behind(1).await,
             _ => places.take(1).await,
         };
         let place = place.map_err(|_| self.admission.refuse_for_the_ledger())?;

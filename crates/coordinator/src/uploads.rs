@@ -10,8 +10,8 @@ use protocol::{
     catalog::{CatalogError, Checked, Duplicate, Source},
     fleet::NoQuorum,
     to_coordinator::{
-        Certify, CertifyMany, FoundBlob, GetCertificate, Lookup, Renew, Renewed, RetryReason,
-        ViewUpdate, Watch,
+        Certify, CertifyMany, FoundBlob, GetCertificate, Lookup, LookupOnStandby, Renew, Renewed,
+        RetryReason, ViewUpdate, Watch,
     },
 };
 
@@ -149,6 +149,16 @@ impl Coordinator {
                 Ok(found.await?)
             }
         }
+    }
+
+    pub(crate) async fn lookup_on_standby(
+        self: Arc<Self>,
+        LookupOnStandby { id }: LookupOnStandby,
+    ) -> Result<Option<FoundBlob>, RpcError> {
+        if self.ledger.cache().is_restored() {
+            return Err(ledger::Error::Restored.into());
+        }
+        Ok(self.ledger.reader().found_on_a_standby(id).await)
     }
 
     pub(crate) async fn certificate(

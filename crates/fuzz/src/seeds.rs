@@ -332,6 +332,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', OpenDetour { away: [protocol::NodeId(0)].into() }),
         spell(b'c', GetNewStripes { epoch: Epoch(1), from: protocol::Lease::of(stripe().id) }),
         spell(b'c', Lookup(BLOB)),
+        spell(b'c', LookupOnStandby { id: BLOB }),
         spell(b'c', GetCertificate(BLOB)),
         spell(
             b'c',

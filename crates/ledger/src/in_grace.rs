@@ -9,26 +9,26 @@ use futures::FutureExt;
 use protocol::{ContentId, to_coordinator::FoundBlob};
 use sqlx::query_as;
 
-use crate::{Prefetch, Reader, Result, Txn, blobs};
+use crate::{Prefetch, Reader, Result, Txn, blobs, connection::SqlConnection};
 
 impl Reader {
     /// `None` also for one that a rebuild has given up.
     pub async fn found_blob(&self, id: ContentId) -> Result<Option<FoundBlob>> {
-        let found = self.read(move |db| {
-            async move {
-                let Some(blob) = blobs::find(db, id).await? else { return Ok(None) };
-                let select = query_as(
-                    "SELECT takedowns.blob FROM deletions
-                     LEFT JOIN takedowns ON takedowns.blob = deletions.blob WHERE deletions.blob = $1",
-                );
-                let row: Option<(Option<Vec<u8>>,)> = select.bind(id.0.to_vec()).fetch_optional(db).await?;
-                let is_taken_down = matches!(row, Some((Some(_),)));
-                Ok(Some(FoundBlob { is_taken_down, ..FoundBlob::new(blob, row.is_some()) }))
-            }
-            .boxed()
-        });
-        Ok(found.await?.filter(|it| !it.stripes.is_empty()))
+        self.read(move |db| found_blob(db, id).boxed()).await
     }
+}
+
+pub(crate) async fn found_blob(db: &mut SqlConnection, id: ContentId) -> Result<Option<FoundBlob>> {
+    let Some(blob) = blobs::find(db, id).await?.filter(|it| !it.stripes.is_empty()) else {
+        return Ok(None);
+    };
+    let select = query_as(
+        "SELECT takedowns.blob FROM deletions
+         LEFT JOIN takedowns ON takedowns.blob = deletions.blob WHERE deletions.blob = $1",
+    );
+    let row: Option<(Option<Vec<u8>>,)> = select.bind(id.0.to_vec()).fetch_optional(db).await?;
+    let is_taken_down = matches!(row, Some((Some(_),)));
+    Ok(Some(FoundBlob { is_taken_down, ..FoundBlob::new(blob, row.is_some()) }))
 }
 
 impl Txn {

@@ -328,6 +328,33 @@ async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
     );
 }
 
+#[tokio::test]
+async fn a_standby_answers_a_lookup_only_once_it_has_the_last_commit() {
+    let primary = Postgres::start();
+    drop(try_open(&primary.url()).await.unwrap());
+    let standby = primary.standby();
+    let ledger = try_open(&Postgres::url_of(&[primary.dir(), standby.dir()])).await.unwrap();
+    let (reader, id) = (ledger.reader(), protocol::ContentId([7; 32]));
+    let is_found = async || {
+        while reader.found_on_a_standby(id).await.is_none() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let add = ledger.transact(vec![], move |txn| ledger::testing::add_blob(txn, id).boxed());
+    add.await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), is_found()).await.unwrap();
+
+    let mut db = PgConnection::connect(&standby.url()).await.unwrap();
+    raw_sql("SELECT pg_wal_replay_pause()").execute(&mut db).await.unwrap();
+    let is_paused = "SELECT pg_get_wal_replay_pause_state() = 'paused'";
+    while !query_scalar::<_, bool>(is_paused).fetch_one(&mut db).await.unwrap() {}
+    ledger.decide(|txn| Ok(txn.changes())).await.unwrap();
+    assert_eq!(reader.found_on_a_standby(id).await, None, "it may lack the blob's deletion");
+
+    raw_sql("SELECT pg_wal_replay_resume()").execute(&mut db).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), is_found()).await.unwrap();
+}
+
 /// After an hour's absence most leases have changed, and uploads can't wait while they are read.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_that_was_away_reads_the_leases_before_it_takes_the_lock() {

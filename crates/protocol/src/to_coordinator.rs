@@ -41,6 +41,7 @@ calls! {
     22: Certify => Result<(), RetryReason>, Control;
     110: CertifyMany => Vec<Result<(), RetryReason>>, Control;
     24: Lookup => Option<FoundBlob>, Control;
+    322: LookupOnStandby => Option<FoundBlob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => Attested, Control;
     29: CheckMarks => bool, Control;
@@ -459,6 +460,12 @@ pub enum RetryReason {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lookup(pub ContentId);
+
+/// For when the ledger is away. What it finds may have been deleted since, and `None` says nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupOnStandby {
+    pub id: ContentId,
+}
 
 /// It begins like a [`Blob`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

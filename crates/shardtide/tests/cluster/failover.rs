@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use reqwest::Method;
 
 use crate::harness::{
-    Blob, Cluster, Fault, Over, Server, Servers, SqlProxy, draw, eventually, isolated, nodes,
-    signal, wait_for,
+    Blob, Cluster, Fault, Over, SMALL, Server, Servers, SqlProxy, assert_try_later, draw,
+    eventually, isolated, nodes, psql, signal, wait_for,
 };
 
 /// Runs `work` while no upload may fail, no blob that the gateway has looked up may be refused,
@@ -97,6 +97,27 @@ fn the_primary_freezes_and_thaws() {
 #[test]
 fn the_primary_is_cut_off_from_its_standbys() {
     survives(Server::cut_off);
+}
+
+/// Nobody promotes the standby, so the outage outlasts any wait.
+#[test]
+fn a_standby_finds_blobs_while_there_is_no_primary_but_denies_none() {
+    let primary = Postgres::start();
+    let standby = primary.standby();
+    psql(&primary.url(), "ALTER SYSTEM SET synchronous_standby_names = '*'");
+    psql(&primary.url(), "SELECT pg_reload_conf()");
+    eventually("the standby is synchronous", || {
+        psql(&primary.url(), "SELECT sync_state FROM pg_stat_replication").trim() == "sync"
+    });
+    let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
+    let blob = Blob::random(100_000);
+    cluster.put(&blob);
+
+    drop(primary);
+    eventually("it is served", || cluster.get(&blob).status() == 200);
+    cluster.read_back(&[blob]);
+    assert_try_later(cluster.get(&Blob::random(1000)));
 }
 
 #[test]
