@@ -16,7 +16,7 @@ use crate::{
     connection::SqlConnection,
     decode,
     dialect::Dialect,
-    encode,
+    encode, event_folders,
     sql::sql,
     statement_batch::{StatementBatch, parse},
     walk::{beyond, path},
@@ -341,6 +341,7 @@ async fn search(db: &mut SqlConnection, end: EventCursor, list: ListEvents) -> R
     let searched = if is_sparse { SEARCHED } else { PAGE as i64 };
     let (bucket, prefix) = under.unwrap_or_default();
     let (by, prefix) = (by.map(String::into_bytes), path(&bucket, &prefix));
+    let after = event_folders::skip(db, &prefix, after).await?;
     let (bucket, limit) = (bucket.into_bytes(), PAGE as i64);
     let values =
         sql!("", after.0, end.0, by, bucket, &prefix[..], beyond(&prefix), searched, limit);

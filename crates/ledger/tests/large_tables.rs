@@ -3,10 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use futures::{FutureExt, future::join_all};
-use ledger::{Ledger, testing::Scratch};
+use ledger::{Ledger, on_both_databases, testing::Scratch};
 use protocol::{
     ClusterId, Code, CommitNumber, ContentId,
     catalog::{Bucket, ListBlobs},
+    edits::RowId,
+    events::ListEvents,
     fleet::{Fleet, Settings},
 };
 use sqlx::{Connection, PgConnection, query_scalar};
@@ -162,4 +164,60 @@ async fn old_answers_are_forgotten_without_a_visit_to_those_that_a_long_query_ca
     assert_eq!(number(&db, "SELECT count(*) FROM idempotency_keys").await, 1);
     let visited = number(&db, "SELECT entries FROM visited").await;
     assert!((10..100).contains(&visited), "{visited} entries");
+}
+
+on_both_databases!(a_folders_events_are_found_without_a_search_of_its_whole_bucket);
+
+async fn a_folders_events_are_found_without_a_search_of_its_whole_bucket(db: &Scratch) {
+    let ledger = open(db).await;
+    let bucket = Bucket { name: "reels".into(), created: SystemTime::UNIX_EPOCH };
+    let create =
+        ledger.transact(vec![], |txn| async move { txn.create_bucket(&bucket).await }.boxed());
+    create.await.unwrap();
+    // Copies of that event. The few lie at a stretch's two ends, and after the last.
+    let (numbers, bytes) = match db {
+        Scratch::Sqlite(_) => ("generate_series(1, 130000)", "BLOB"),
+        Scratch::Postgres(_) => ("generate_series(1, 130000) AS value", "BYTEA"),
+    };
+    db.execute(&format!(
+        "INSERT INTO events SELECT CAST('0' || (1000000000000000000 + value) AS {bytes}), NULL, bucket,
+             CAST(CASE WHEN value IN (4095, 4096, 129999) THEN 'reels/few/a/b/c/d/e/f/cut'
+                       ELSE 'reels/many/' || (value / 50) || '/frame' END AS {bytes}), at_ms, body
+         FROM events, {numbers}"
+    ));
+    let since = ledger.cache().commit_number();
+    let search = async |prefix: &str| {
+        let (mut after, mut cursors) = (None, vec![]);
+        for pages in 1.. {
+            let under = Some(("reels".into(), prefix.into()));
+            let list = ListEvents { after, under, ..ListEvents::default() };
+            let found = ledger.reader().events(since, RowId::MAX, list).await.unwrap();
+            cursors.extend(found.events.iter().map(|it| it.0));
+            if !found.has_more {
+                return (cursors, pages);
+            }
+            after = Some(found.next);
+        }
+        unreachable!()
+    };
+    let (mut expected, prefixes) =
+        (vec![], [("few/", 3), ("few/a/b/c/d/e/f/c", 3), ("many/1638/fr", 50), ("none/", 0)]);
+    for (prefix, count) in prefixes {
+        let (cursors, pages) = search(prefix).await;
+        assert_eq!((cursors.len(), pages), (count, 7), "{prefix}");
+        expected.push(cursors);
+    }
+
+    while let Some(stretch) = ledger.reader().next_stretch(since).await.unwrap() {
+        // As another coordinator would have read it.
+        let same = ledger.reader().next_stretch(since).await.unwrap().unwrap();
+        for it in [stretch, same] {
+            ledger.transact(vec![], move |txn| txn.add_stretch(it, since).boxed()).await.unwrap();
+        }
+    }
+    for ((prefix, _), expected) in prefixes.into_iter().zip(expected) {
+        let (cursors, pages) = search(prefix).await;
+        assert!(cursors == expected && pages <= 2, "{prefix}: {cursors:?} in {pages} pages");
+    }
+    assert_eq!(search("fe").await.0.len(), 3);
 }

@@ -270,6 +270,7 @@ impl Remains {
         txn.db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
         txn.db.truncate(TABLES);
         txn.db.truncate(claims::TABLES);
+        txn.db.truncate(&["event_folders"]);
         txn.db.write(sql!("DELETE FROM documents WHERE name = 'rebuild'"));
         txn.note(protocol::catalog::Note::of_rebuild(), &now);
         txn.head.restored = false;
