@@ -124,6 +124,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [admission](admission.md): admitting by delay, so that a flood slows a cluster and never stops it.
 - [long-reads](long-reads.md): a quick first byte, and several stripes to a call.
 - [slow-is-not-full](slow-is-not-full.md): a wait for slow nodes or the ledger is no reason to refuse uploads.
+- [a-billion-blobs](a-billion-blobs.md): `fsck` and `fixity` in batches, and an index of the folders in the record of events.
 - [a-fault-at-the-peak](a-fault-at-the-peak.md): what a rack costs when it comes back, and gateways that deliver what it has missed.
 - [overload-order](overload-order.md): the order of work in an overload, so that some uploads always finish.
 - [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.

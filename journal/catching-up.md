@@ -83,6 +83,11 @@ A debug build of the packaged fleet on PostgreSQL, on one machine at a load of a
 
 That is 520 blobs a second. At 40 PB a day has 576,000 blobs, so a backup of a day takes about 20 minutes. But those blobs had one stripe each, and a master has 38. The rows are read twice, from each of the first volume's 1,000 holders: about 0.3 TB each time, which is 4 minutes at 10 Gbit/s.
 
+## What it has not made needless
+
+Nothing could be deleted yet. Patroni's rule 6, which keeps a server that lacks recorded WAL from leading, is all that a cluster of version 12 has. It also spares a later one a catch-up, which fails its uploads in progress, and the early failover goes by the same record.
+`take_back.rs` serves a cluster of version 12, and one that has yet to take its first snapshot.
+
 ## What is left
 
 - A switch whose row no node has is [ignored](bugs/lost-switch.md). That takes a scan only if the old holders couldn't store the row, or the switch made a volume.

@@ -55,9 +55,15 @@ A fleet of 8a78b3d5 was [rolled](../tests/regression/upgrading/a-ledger-rolls-fr
 
 [The script for a busy ledger](../tests/regression/deploying/a-busy-ledger-fails-over-for-nothing.py) ran for 15 minutes at loads of 260 to 430, which came from builds and tests and not from its own spinners. No role changed. It has not been run for its hour.
 
-## Not built
+## A standby answers lookups
 
-A standby could answer lookups by ID while there is no primary. But reads already wait out 10 s, so one that needs the ledger is now late by a few seconds, and a standby's answer may be stale.
+At first this was not built, since reads wait out 10 s anyway. But on separate machines a failover stalled reads by ID for 6.3 s, and with two ledger machines off a gateway served only what it had seen before.
+
+Once a gateway counts the ledger as away, which takes 3 s at most, it also [asks the standbys](../crates/ledger/src/standbys.rs), in a lane of its own. The danger is a standby that is hours behind, or another cluster's.
+
+- **A standby counts only if it has the coordinator's last commit.** So it knows of every deletion and takedown that this coordinator does. Checking its lag would have trusted a clock, and a server that was cut off shows none.
+- Only a blob that it finds counts. It never gives a 404, a name, a scope or a duplicate.
+- The answer is treated as a stale entry of the cache: the nodes are asked whether the blob is garbage, and the next read asks the primary again.
 
 ## What we got wrong
 

@@ -27,6 +27,8 @@ They go to the ledger with the request's commit or part, or else within 2 s in o
 A stripe is read back by the fleet that acknowledged it, since a later one forgets the old holders days before they delete anything.
 A request's last stripe keeps its payload if memory is spare, so a small upload reads nothing back.
 
+If so many holders are wiped that nothing can be read back, the upload fails, and no blob is recorded. `three_holders_rejoin` tests that, and restarts with the disks, in the calm and on both sides of a switch whose change is held.
+
 **What it gives up.** If a whole change passes, and its old holders are unplugged, while a gateway holds acknowledgements and hears no coordinator, the upload now fails.
 That must fit within the minute after which its session would end anyway.
 

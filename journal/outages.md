@@ -81,4 +81,5 @@ That fleet stores so little that the wait is its least, 30 s. With two machines 
 - **No volume ever closes.** So at most four open in an epoch, and a fleet gets no more than four times the volumes that it needs, and 16. In the archive that is about 100 outages beyond f, after which uploads wait for a change again. To close one, its stripes would have to be copied to new numbers.
 - **A detour is thick until the next change.** Round two racks of ten, each of the others has 125 shards of it. It is written only while no other volume will do, but `maintenance` of a whole rack is refused, and `ShardtideDomainOverF` fires. With `auto-epoch` at `never` that would last, so none opens.
 - With 2f shards away the wait is two minutes at most, and that change does supersede a running one.
+- **A 404 still waits for `dead-after`,** while over f shards are silent. A denial must hear all but f shards of the living, so that it meets a mark even if f holders have lost their disks (rule 6). A detour's 2 s of silence only risk an empty volume. Here they would risk a false 404 from a ledger that has gone back, in just the moment after a power cut when nodes return one by one. So those requests get 503.
 - Nodes that heartbeat, but that neither gateways nor coordinators can call, are gone round only after `dead-after`.

@@ -10,4 +10,7 @@ Loss. Never released. **Found by** [an independent test](../attacks-on-the-uploa
 
 **What is left.** The commit stands, and the answer is 503. So a key may name the lost blob until it is sent again. What it displaced can be undeleted.
 
+No check can close that. A ledger that has heard of the loss makes the gateway look again, by the margin and by the holders' new incarnations. One that hasn't has decided nothing since, so the history is the same as if the commit had come just before the loss, and its answer had gone astray.
+Refusing every commit that has crossed a stall would only move that moment. It would also refuse them all on a ledger whose syncs take a second, since it can't tell how long a stall was. It takes over 2f lost shards, which lose the older blobs on them too.
+
 **Test.** `an_upload_that_is_lost_while_its_commit_waits_gets_no_certificate`.
