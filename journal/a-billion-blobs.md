@@ -16,6 +16,9 @@ Both looked each blob up by itself, in two statements. Now [one statement](../cr
 | `fsck` | 2,000 | 20 |
 | and for those that it finds damaged, at most | 2,000 | 10 |
 
+With 200,000 names on PostgreSQL, all cached, `fixity` took 11.4 s where it had taken 62.6, and `fsck` 10.8 s where it had taken 49.2. Those are single runs of lightly optimised builds on a busy machine, and the processor times were the same to within a tenth.
+At 18,000 a second a billion take 15 hours. A ledger that large is not all cached, and that has not been timed.
+
 A statement has 3 s, and each blob may take a few reads of the disk. That is why it is not a thousand.
 
 ## An index of folders

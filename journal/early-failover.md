@@ -53,7 +53,7 @@ Of the 32 [faults of one machine](patroni.md#faults-of-one-machine), 26 were run
 
 A fleet of 8a78b3d5 was [rolled](../tests/regression/upgrading/a-ledger-rolls-from-8a78b3d5-and-back.py) forward, and two of its machines back, and lost its primary after each step. That took 6 or 7 s when both standbys were new, and otherwise 26 to 28.
 
-[The script for a busy ledger](../tests/regression/deploying/a-busy-ledger-fails-over-for-nothing.py) ran for 15 minutes at loads of 260 to 430, which came from builds and tests and not from its own spinners. No role changed. It has not been run for its hour.
+[The script for a busy ledger](../tests/regression/deploying/a-busy-ledger-fails-over-for-nothing.py) ran for 15 minutes at loads of 260 to 430, which came from builds and tests and not from its own spinners. No role changed. It then ran for its hour on cc34f8d3, on two cores with four spinners each, while the machine's load was 120 to 2,190. It saved 6,950 blobs, none failed, and no role changed.
 
 ## A standby answers lookups
 
