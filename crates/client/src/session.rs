@@ -59,6 +59,8 @@ struct State {
     /// When the renewal that is under way began, and when the last ended that failed or was late.
     renewing_since: Option<Instant>,
     last_away: Option<Instant>,
+    /// When the last renewal ended, well or not.
+    last_ended: Option<Instant>,
 }
 
 impl State {
@@ -126,6 +128,20 @@ impl Session {
         let renewed = self.renewed.notified();
         self.renew_now.notify_one();
         renewed.await
+    }
+
+    /// Waits for a renewal to end if none has for so long, as after a pause. The ledger may then have
+    /// closed every lease, and nodes may delete a stripe of one before it can be read back.
+    async fn wake_up(&self, session_timeout: Duration) {
+        let (renewed, failed) = (self.renewed.notified(), self.failed.notified());
+        if self.state.lock().last_ended.is_some_and(|it| it.elapsed() > session_timeout) {
+            self.renew_now.notify_one();
+            tokio::select! {
+                biased;
+                () = renewed => {}
+                () = failed => {}
+            }
+        }
     }
 
     /// Waits until that is so, and says why.
@@ -309,7 +325,8 @@ impl Client {
     /// first. A ledger could otherwise lose it unnoticed, and give the number to another stripe, for
     /// which these slivers would pass.
     pub(crate) async fn ticket(&self, writer: Writer, len: usize) -> Result<Ticket> {
-        let code = self.view()?.fleet.code;
+        let Fleet { code, settings, .. } = *self.view()?.fleet;
+        self.session.wake_up(Settings::SESSION_TIMEOUT_FACTOR * settings.dead_after).await;
         let ticket = self.session.ticket(writer, len, code, || self.volumes_to_write()).await?;
         if self.session.state.lock().unmarked.contains(&Lease::of(ticket.id)) {
             self.mark_leases().await?;
@@ -346,6 +363,7 @@ impl Client {
                     state.last_away = Some(Instant::now());
                 }
                 (state.rpc_error, state.renewing_since) = (answer.as_ref().err().cloned(), None);
+                state.last_ended = Some(Instant::now());
             }
             let Ok(renewed) = answer else {
                 session.failed.notify_waiters();
@@ -376,6 +394,28 @@ impl Client {
                 let period = view.fleet.settings.dead_after.min(Duration::from_secs(2));
                 timeout(period, session.renew_now.notified()).await.ok();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_pause_that_may_have_closed_its_leases_a_session_waits_for_a_renewal() {
+        let (session, limit) = (Session::new(), Duration::from_secs(60));
+        session.state.lock().last_ended = Some(Instant::now());
+        sleep(limit).await;
+        assert!(poll!(Box::pin(session.wake_up(limit))).is_ready());
+        sleep(PAUSE).await;
+        for ending in [&session.renewed, &session.failed] {
+            let mut waking = Box::pin(session.wake_up(limit));
+            assert!(poll!(&mut waking).is_pending());
+            ending.notify_waiters();
+            assert!(poll!(waking).is_ready());
         }
     }
 }

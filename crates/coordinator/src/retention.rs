@@ -9,6 +9,7 @@ use futures::FutureExt;
 use ledger::{Expired, Prefetch, STRIPES_AT_ONCE};
 use protocol::{
     catalog::{ChangeRetention, Idempotent, Retention},
+    fleet::Settings,
     to_coordinator::FoundBlob,
 };
 use tokio::time::{Instant, sleep};
@@ -20,10 +21,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A pass that took longer met an outage or a freeze.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-
-/// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
-/// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
-const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
 /// A time of the ledger's whose commits have all been in sight for longer than a gateway trusts a lookup.
 /// The age of a row wouldn't show that, since its commit may have been slow.
@@ -92,7 +89,7 @@ impl Coordinator {
 
     async fn expired(&self, stripes: usize) -> ledger::Result<(Expired, Duration)> {
         let (now, fleet) = self.with_cache(|cache| (cache.now(), cache.view().fleet.clone()))?;
-        let timeout = SESSION_TIMEOUT_FACTOR * fleet.dead_after(now);
+        let timeout = Settings::SESSION_TIMEOUT_FACTOR * fleet.dead_after(now);
         Ok((self.ledger.reader().expired(now, timeout, fleet.code, stripes).await?, timeout))
     }
 

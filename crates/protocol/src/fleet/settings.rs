@@ -60,6 +60,10 @@ fn longest_lock() -> Duration {
 }
 
 impl Settings {
+    /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
+    /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
+    pub const SESSION_TIMEOUT_FACTOR: u32 = 6;
+
     /// A hundred years, which is S3's limit for a bucket's default.
     pub const LONGEST_LOCK: Duration = Duration::from_secs(100 * 31_557_600);
 
