@@ -234,7 +234,7 @@ These come from **reading** each diff, by somebody who wrote none of them. No te
 | 24dcf884: two tests change the secret in steps, and one gives a coordinator both clusters' secrets | They follow the product | As strict for their subjects. To swap the secret in one step is now refused, on purpose | |
 | 24dcf884: tests decrypt the record, or fetch slivers, to find what they used to search for | They follow the product | As strict. `rot` now damages every sliver of its stripe. `rot_everywhere` goes by what looks random, and so may also hit encrypted rows | |
 
-**Since mended:** de8b4b36 asks for 0.85 again, and bb0f03c3 brings back undo-table's expected failure.
+**Since mended:** de8b4b36 asks for 0.85 again, and bb0f03c3 brings back undo-table's expected failure. The simulator now draws `read-leases`, and drops only the copies of a disk from before its last wipe or rollback.
 
 Another reader took four later changes, also by reading alone.
 
