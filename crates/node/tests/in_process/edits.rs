@@ -15,7 +15,7 @@ use protocol::{
     edits::{Outcome, Place, Row},
     encoding,
     fleet::Fault,
-    keys::{DataKeys, Unwrapper},
+    keys::{DataKeys, Keyring, Unwrapper},
     to_coordinator::PlanEpoch,
 };
 use store::{Limits, Store, memory::MemoryDisk};
@@ -62,13 +62,11 @@ async fn leave_a_backlog(client: &Client) -> Vec<String> {
 }
 
 /// The buckets made and the keys deleted.
-fn edited(store: &Store) -> BTreeSet<String> {
+fn edited(store: &Store, keys: &DataKeys) -> BTreeSet<String> {
     let (mut found, mut from) = (BTreeSet::new(), Some(Place::default()));
     while let Some(place) = from {
         let listed = store.list_edits(place, Purpose::Control).unwrap();
-        let keys = DataKeys::of(&store.keys(), &Unwrapper::new(&crate::rig::SECRET.into()));
-        let rows =
-            listed.pages.iter().flat_map(|page| page.plain_rows(&keys).unwrap().into_owned());
+        let rows = listed.pages.iter().flat_map(|page| page.plain_rows(keys).unwrap().into_owned());
         for outcome in rows.flat_map(|row| encoding::decode::<Row>(&row).unwrap().outcomes) {
             match outcome {
                 Outcome::BucketMade { bucket } => found.insert(bucket.name),
@@ -84,8 +82,12 @@ fn edited(store: &Store) -> BTreeSet<String> {
 }
 
 async fn assert_saved(stores: &[Store], names: &[String]) {
-    let stores = stores.to_vec();
-    let copies = spawn_blocking(move || Vec::from_iter(stores.iter().map(edited))).await.unwrap();
+    // A key is used once a quorum has it, so any one node may lack it. A rebuild pools them too.
+    let (stores, mut ring) = (stores.to_vec(), Keyring::default());
+    stores.iter().for_each(|store| ring.merge(&store.keys()));
+    let keys = DataKeys::of(&ring, &Unwrapper::new(&SECRET.into()));
+    let read = move || Vec::from_iter(stores.iter().map(|store| edited(store, &keys)));
+    let copies = spawn_blocking(read).await.unwrap();
     for name in names {
         let count = copies.iter().filter(|copy| copy.contains(name)).count();
         assert!(count >= 3, "{count} nodes have {}", name.trim_start_matches('0'));
