@@ -19,6 +19,8 @@ DISK_BOUND = (
 )
 # Its hundred nodes all work at once in a change, so it is charged far more than its average.
 HUNDRED_NODES = "ten_changes_in_a_row_replace_nodes_with_every_sickness_and_refuse_nothing"
+# Its change needs some three cores to end within its bound, and is the first to be late on a busy machine.
+BUSY_CHANGE = "a_leaver_and_a_helper_lose_index_files"
 # It gives a plan for 3,800 nodes two minutes, so it needs a core at its full speed.
 SLOW_PLAN = "dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full"
 
@@ -96,7 +98,7 @@ class Plan:
         if job.suite.startswith("simulator/"):
             # It is told to run so many seeds at once.
             return min(max(math.ceil(cost.cpu_seconds / 120), 1), half)
-        if HUNDRED_NODES in job.name:
+        if HUNDRED_NODES in job.name or BUSY_CHANGE in job.name:
             return 12
         used = cost.cpu_seconds / max(cost.seconds, 0.1)
         if is_computing(job):
