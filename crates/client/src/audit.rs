@@ -21,7 +21,7 @@ use wire::Peer;
 use crate::Client;
 
 /// An upload may be waiting.
-const AUDIT_WITHIN: Duration = Duration::from_secs(5);
+pub const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
 /// Stripes, so that little is left to read when the time is up.
 const READ_AT_ONCE: usize = 64;

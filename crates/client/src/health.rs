@@ -17,11 +17,11 @@ use protocol::{
     report::{BlobHealth, StripeHealth},
     to_coordinator::Lookup,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Error, Result,
-    audit::{Age, Holdings, Until},
+    audit::{AUDIT_WITHIN, Age, Holdings, Until},
     failures::NodeFailures,
     with_retries,
 };
@@ -124,7 +124,9 @@ impl Client {
     /// if the nodes read enough of them to be safe, or if they can be read and the fresh ones are no safer.
     pub(crate) async fn choose_copy(&self, id: ContentId, fresh: &[StripeId]) -> Result<Duplicate> {
         let old = self.current_stripes(id).await?;
-        if self.unsafe_among(&old, Age::Rival, Silent::HasNothing).await?.is_empty() {
+        // The nodes are asked anew after each switch, but the editor's own bytes are at hand.
+        let read = timeout(AUDIT_WITHIN, self.unsafe_among(&old, Age::Rival, Silent::HasNothing));
+        if read.await.ok().transpose()?.is_some_and(|weak| weak.is_empty()) {
             return Ok(Duplicate::Readable);
         }
         // In an emergency no upload is committed unless it is safe.

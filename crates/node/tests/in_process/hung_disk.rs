@@ -225,6 +225,29 @@ async fn an_upload_that_waits_for_a_hung_disk_goes_on_when_that_is_replaced() {
     .await;
 }
 
+/// Each round of reading back the stored copy meets a switch, until the disks count as hung.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_repeated_upload_waits_only_once_for_disks_that_are_slow_to_read_its_first_copy() {
+    let (cluster, mut gates) = (Cluster::start(Duration::from_secs(3600)).await, vec![]);
+    for name in ["a", "b", "c", "d"] {
+        gates.push(cluster.add(name, Io::Data).await);
+    }
+    cluster.save_blob().await;
+    let _hung = join_all(gates[..2].iter().map(|gate| gate.write())).await;
+    let switches = async {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            cluster.client.call(&ADVANCE).await.unwrap();
+        }
+    };
+    tokio::select! {
+        saved = timeout(Put::WITHIN, save(&cluster.client, BLOB.into())) => {
+            saved.expect("it doesn't wait for the hung disks");
+        }
+        never = switches => never,
+    }
+}
+
 /// The nodes are too few to save the edit.
 async fn retire(client: &Client, name: &str) -> Idempotent<Retire> {
     let key = client.call(&GetStamp { is_exact: false }).await.unwrap().key;
