@@ -35,7 +35,3 @@ Each phase has only 370 to 608 uploads, and each program had one run with 35 to 
 - A whole run at the peak takes 2,950 to 3,240 CPU seconds, against 3,010 and 3,180 in 8a78b3d5's two sound runs. That is 25 cores on average, with the start. So the calm leaves little idle, and pacing has little to spread the change into. Pacing alone did not cure the backlog.
 - The last row is worse than the drafts, though it has forking too. Encryption is the likely cause, since uploads [then hashed twice](hashing-once.md). They were on different machines, so that is a guess.
 - No redesign but pacing has been timed by itself. Nor have faults, busy changes, a master, HEAD or the comparison with MinIO, and nothing new has run on separate machines. [where-time-goes](where-time-goes.md) is still of 8a78b3d5.
-
-## Written, and not merged
-
-[Drawn leases](patches/drawn-leases.patch). The patch begins with its state.
