@@ -12,7 +12,7 @@ use client::Client;
 use futures::{StreamExt, future::join_all, stream};
 use node::Node;
 use protocol::{
-    ContentId, Many, NodeId, Shard, StripeId,
+    Blob, ContentId, Many, NodeId, Shard, StripeId,
     catalog::{
         Attributes, Bucket, CommitBlob, CreateBucket, Expect, GetStamp, Idempotent, Name, Naming,
         Object, Reference,
@@ -20,7 +20,7 @@ use protocol::{
     fleet::Fault,
     fsck::{CancelFsck, Fsck, FsckScope, FsckState, StartFsck},
     report::{NodeState, Status},
-    to_coordinator::{GetStatus, PlanEpoch, Retire},
+    to_coordinator::{GetStatus, Lookup, PlanEpoch, Retire},
     to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery, Portion, Put},
 };
 use store::{Cache, Disk, File, OsDisk};
@@ -233,19 +233,21 @@ async fn a_repeated_upload_waits_only_once_for_disks_that_are_slow_to_read_its_f
         gates.push(cluster.add(name, Io::Data).await);
     }
     cluster.save_blob().await;
-    let _hung = join_all(gates[..2].iter().map(|gate| gate.write())).await;
-    let switches = async {
-        loop {
+    let (client, id) = (&cluster.client, ContentId(blake3::hash(&BLOB).into()));
+    let stored = async || Blob::from(client.call(&Lookup(id)).await.unwrap().unwrap());
+    let first = stored().await.stripes[0].stripe.id;
+
+    let hung = join_all(gates[..2].iter().map(|gate| gate.write())).await;
+    let replaced = async {
+        while stored().await.stripes[0].stripe.id == first {
             sleep(Duration::from_secs(2)).await;
-            cluster.client.call(&ADVANCE).await.unwrap();
+            client.call(&ADVANCE).await.unwrap();
         }
+        // The upload's mark needs one of them.
+        drop(hung);
     };
-    tokio::select! {
-        saved = timeout(Put::WITHIN, save(&cluster.client, BLOB.into())) => {
-            saved.expect("it doesn't wait for the hung disks");
-        }
-        never = switches => never,
-    }
+    let (replaced, ()) = tokio::join!(timeout(Put::WITHIN, replaced), save(client, BLOB.into()));
+    replaced.expect("it doesn't wait for the hung disks");
 }
 
 /// The nodes are too few to save the edit.
