@@ -155,7 +155,13 @@ impl Names {
                 }
             }
         };
-        retries::perform(cluster, request, Effort::Once, make, || ()).await;
+        let (operation, (answer, _)) =
+            retries::perform_unrecorded(cluster, request, Effort::Once, make, || ()).await;
+        // The judge would take that for a refusal, which it is only within the grace.
+        let is_in_grace = now() < began + cluster.scenario.grace_seconds as f64;
+        if answer.outcome != Outcome::NotSent || is_in_grace {
+            retries::record(cluster, operation);
+        }
     }
 
     async fn perform(&self, request: Request, effort: Effort) -> Answer {

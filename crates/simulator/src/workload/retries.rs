@@ -32,6 +32,18 @@ pub async fn perform<F: Future<Output = Reply> + Send + 'static>(
     make: impl Fn(Arc<Client>) -> F,
     left_running: impl Fn(),
 ) -> Reply {
+    let (operation, reply) = perform_unrecorded(cluster, request, effort, make, left_running).await;
+    record(cluster, operation);
+    reply
+}
+
+pub async fn perform_unrecorded<F: Future<Output = Reply> + Send + 'static>(
+    cluster: &Cluster,
+    request: Request,
+    effort: Effort,
+    make: impl Fn(Arc<Client>) -> F,
+    left_running: impl Fn(),
+) -> (Operation, Reply) {
     let (due, mut attempts, mut backoff) = (now(), vec![], 0.1);
     let reply = loop {
         let (gateway, began) = (one_of(&cluster.all(Role::Gateway)), now());
@@ -59,7 +71,10 @@ pub async fn perform<F: Future<Output = Reply> + Send + 'static>(
     };
     let is_slow = matches!(request, Request::Upload { manner: Manner::Slow, .. });
     let pauses = if is_slow { calls::PAUSE.as_secs_f64() } else { 0.0 };
-    cluster.record(Event::Operation(Operation { due, request, effort, pauses, attempts }));
+    (Operation { due, request, effort, pauses, attempts }, reply)
+}
+
+pub fn record(cluster: &Cluster, operation: Operation) {
+    cluster.record(Event::Operation(operation));
     report::count(|counts| counts.operations += 1);
-    reply
 }
