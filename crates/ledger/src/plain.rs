@@ -60,6 +60,10 @@ impl Txn {
             *changes.entry(key(volume, block)).or_default() +=
                 sign * self.stored_len(stripe) as i64;
         }
+        // At once, since gateways tell editors by it that a blob is encrypted.
+        if sign > 0 && !changes.is_empty() && self.fleet().is_all_encrypted {
+            self.fleet_mut().note_plain(true);
+        }
         for (id, bytes) in changes {
             self.db.write(sql!(
                 "INSERT INTO plain_leases (id, bytes) VALUES ($1, $2)

@@ -32,6 +32,9 @@ pub const NODES: usize = 10;
 pub const VOLUME: Volume = Volume(0);
 pub const NEVER: Duration = Duration::from_secs(3600);
 
+/// Its last bytes say so.
+pub const ENCRYPTED: Root = Root(*b"any hash, and a key's ID\xae\x52\x56\x6c\x3b\x9d\xe1\x01");
+
 /// One coordinator. Dropping it stops it.
 pub struct Desk {
     pub coordinator: Arc<Coordinator>,
@@ -320,12 +323,18 @@ impl Gateway {
 
     /// With the least that makes a quorum.
     pub fn certify(&self, serial: u64, nth: u32) -> Certify {
-        self.certify_root(serial, nth, Root([3; 32]))
+        self.certify_root(serial, nth, ENCRYPTED)
     }
 
     pub fn certify_root(&self, serial: u64, nth: u32, root: Root) -> Certify {
+        self.certify_stripe(
+            serial,
+            Stripe { id: self.stripe(nth), root, data_len: 9, manifest_len: 0 },
+        )
+    }
+
+    pub fn certify_stripe(&self, serial: u64, stripe: Stripe) -> Certify {
         let Gateway { session, fleet, .. } = self;
-        let stripe = Stripe { id: self.stripe(nth), root, data_len: 9, manifest_len: 0 };
         let assignments =
             (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.quorum().to_write());
         let key = AckKey::new(&SECRET);
