@@ -64,7 +64,9 @@ fn upload(serial: u64) -> Owner {
 /// Every field differs from one stripe to the next, and is as long as in a real archive.
 fn stripe(extent: u32, place: u8) -> CertifiedStripe {
     let id = StripeId { volume: LEASE.volume, number: LEASE.extent(extent).stripe(place) };
-    let (root, data_len) = (Root(rand::random()), (16 << 20) - u32::from(place));
+    let (mut root, data_len) = (Root(rand::random()), (16 << 20) - u32::from(place));
+    // It is encrypted, as every new stripe is.
+    root.0[24..].copy_from_slice(&0xae52_566c_3b9d_e101_u64.to_be_bytes());
     let stripe = Stripe { id, root, data_len, manifest_len: place.into() };
     CertifiedStripe { stripe, epoch: Epoch(200 + u32::from(place)), shards: 900 + u16::from(place) }
 }
