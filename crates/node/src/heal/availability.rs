@@ -44,6 +44,8 @@ pub struct AvailabilityMap {
     roster: Roster,
     asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
+    /// The moving shards that are taken to be with their leavers, unasked.
+    presumed_moving: ShardSet,
     /// Those of them that may yet find what they have said that they lack.
     salvaging: BTreeSet<NodeId>,
     queried_in: Duration,
@@ -129,6 +131,7 @@ impl AvailabilityMap {
             roster,
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
+            presumed_moving: ShardSet::default(),
             salvaging: BTreeSet::new(),
             queried_in: Duration::ZERO,
             only_in: None,
@@ -259,17 +262,45 @@ impl AvailabilityMap {
         suspect: &ShardSet,
         silent: &BTreeSet<NodeId>,
     ) {
-        let is_settled = |shard, Assignment { holder, contents, .. }: &Assignment| {
-            matches!(contents, Contents::Complete | Contents::Unconfirmed)
-                && !suspect.contains(shard)
-                && self.roster.readable.contains(holder)
-                && self.is_up(me, *holder)
+        self.query_and_presume(me, suspect, silent, false).await;
+    }
+
+    /// The same, but a shard that has just left a sound node is presumed to be there still.
+    pub async fn query_unsettled_but_moves(&mut self, me: &Node, suspect: &ShardSet) {
+        self.query_and_presume(me, suspect, &BTreeSet::new(), true).await;
+    }
+
+    pub fn is_presumed_moving(&self, shard: Shard) -> bool {
+        self.presumed_moving.contains(shard)
+    }
+
+    pub fn moves_presumed(&self) -> usize {
+        self.presumed_moving.len()
+    }
+
+    /// It replaces what was presumed before.
+    async fn query_and_presume(
+        &mut self,
+        me: &Node,
+        suspect: &ShardSet,
+        silent: &BTreeSet<NodeId>,
+        presumes_moves: bool,
+    ) {
+        self.sources.retain(|it| self.answered.contains(&it.node));
+        let presumed_with = |shard, it: &Assignment| {
+            let node = match (it.contents, &it.previous_holders[..]) {
+                (Contents::Complete | Contents::Unconfirmed, _) => it.holder,
+                (Contents::Arriving, &[leaver]) if presumes_moves => leaver,
+                _ => return None,
+            };
+            let is_sound = self.roster.readable.contains(&node) && self.is_up(me, node);
+            (is_sound && !suspect.contains(shard)).then_some(node)
         };
         let (mut unsettled, mut presumed) = (BTreeSet::new(), vec![]);
         for (shard, assignment) in (0..).map(Shard).zip(&self.roster.assignments) {
-            match is_settled(shard, assignment) {
-                true => presumed.push((assignment.holder, shard)),
-                false => unsettled.extend(assignment.nodes()),
+            match presumed_with(shard, assignment) {
+                Some(node) => presumed.push((node, shard)),
+                None => unsettled.extend(assignment.nodes()),
             }
         }
         self.asked.extend(silent);
@@ -282,6 +313,8 @@ impl AvailabilityMap {
         self.query_inventory(me, unasked, schedule).await;
         presumed.retain(|(node, _)| !self.asked.contains(node));
         presumed.sort_unstable();
+        let moving = presumed.iter().filter(|it| it.0 != self.holder(it.1));
+        self.presumed_moving = moving.map(|it| it.1).collect();
         for of_node in presumed.chunk_by(|a, b| a.0 == b.0) {
             let shards = of_node.iter().map(|it| it.1).collect();
             self.add_source(of_node[0].0, Holding { shards, ..Holding::default() });

@@ -11,7 +11,7 @@ use super::{
     contact::{Contact, Describer},
     course::{Offer, Outcome},
     describe::describers,
-    grid::MANY_NODES,
+    grid::{MANY_NODES, query_for_sums},
     missing::MissingSet,
     pass::{PASS_FOR, Pass, RoleInChange},
     strategy::{PAUSES, QUERIES_A_PASS},
@@ -151,7 +151,13 @@ impl Pass<'_> {
                 .await;
         } else {
             let suspect = missing.shards().chain(self.suspects.lock().iter()).collect();
-            availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await;
+            match availability.peers() >= MANY_NODES {
+                true => {
+                    let of = (self.code, self.volume);
+                    query_for_sums(self.node, of, &mut availability, &missing, suspect).await
+                }
+                false => availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await,
+            }
         }
         *self.ends.lock() =
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());

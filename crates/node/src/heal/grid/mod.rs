@@ -14,6 +14,7 @@ mod requests;
 mod roots;
 mod sum;
 mod sums_left;
+mod terms;
 mod window;
 
 use std::{
@@ -39,7 +40,9 @@ use self::{
     requests::Request,
     window::Window,
 };
-pub use self::{adders::MANY_NODES, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
+pub use self::{
+    adders::MANY_NODES, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED, terms::query_for_sums,
+};
 use super::{
     availability::{AvailabilityMap, Role},
     describe::PAGE,
@@ -125,12 +128,15 @@ impl Pass<'_> {
     fn adder(&self, availability: &AvailabilityMap, missing: &MissingSet) -> Option<NodeId> {
         let stripes = missing.stripes();
         let State { givers, wanted } = state_of(availability, stripes.min()?);
+        let rebuilders = BTreeSet::from_iter(wanted.iter().map(|it| availability.holder(it)));
+        // Leavers seldom crash alone, and it has not asked most of them.
+        let unseen = availability.moves_presumed() / 5;
         let demand = Demand {
             shards: self.code.shards(),
             column: self.code.scheme().column()?.into(),
             holders: availability.holders(),
-            lost_shards: wanted.len(),
-            rebuilders: BTreeSet::from_iter(wanted.iter().map(|it| availability.holder(it))).len(),
+            lost_shards: wanted.len() + unseen,
+            rebuilders: rebuilders.len() + unseen,
             extents: stripes.extents().count(),
             repair_rate: self.node.receiving.rate(),
         };
