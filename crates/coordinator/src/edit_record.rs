@@ -68,7 +68,9 @@ impl Coordinator {
         self.await_current_key().await;
         let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
         let after = if call.rebuilt == rebuilt { call.after } else { RowId::default() };
-        let (oldest, newest, rows) = self.ledger.reader().edits(call.seen, after).await?;
+        let (reader, key) = (self.ledger.reader(), (self.ledger.cache().instance(), rebuilt));
+        let select = |after| reader.edits(call.seen, after);
+        let (oldest, newest, rows) = self.recent_rows.page(key, after, select).await?;
         // A rebuild knows that such a hold was never answered by no node's having it.
         let instance = self.ledger.cache().instance();
         let is_checked = self.reconciler.lock().rollback_check.covers(instance);
