@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 use protocol::fleet::Fleet;
 use tokio::time::Instant;
 
+use crate::pace::COMMIT_WITHIN;
+
 /// Gateways repeat it each second while this machine's clock is wrong. This covers their restart.
 const HOLDS_FOR: Duration = Duration::from_secs(30);
 
@@ -61,7 +63,9 @@ impl ReportedDate {
     pub fn of_check(self, fleet: &Fleet, ledger_now: Duration) -> SystemTime {
         let last = fleet.changes.last().filter(|_| fleet.read_back.began.date.0 > 0);
         let by_ledger = last.map(|it| {
-            SystemTime::from(fleet.read_back.began.date) + ledger_now.saturating_sub(it.began)
+            // The change's transaction read the ledger's clock first, and the date some time later.
+            let since = ledger_now.saturating_sub(it.began + COMMIT_WITHIN);
+            SystemTime::from(fleet.read_back.began.date) + since
         });
         let is_in_doubt =
             |least: &SystemTime| !self.is_checked() && self.now() > *least + LEDGER_LOSES;
