@@ -68,3 +68,19 @@ All with pauses of 40 ms, against 17.6 cores for the nodes and 9.9 for the gatew
 | never returning free memory | 17.7; 9.9 | |
 
 **A cache of stripes in the gateway** would save about a quarter of this workload's reads (computed), nearly all by serving what the same gateway has just been sent. It would do nothing for masters, and a read that follows an upload would no longer show that the nodes have it. It was not built.
+
+## Uploads that share their calls: a patch
+
+[shared-calls.patch](patches/shared-calls.patch) has a busy gateway's stripes wait for each other, in the groups that a [fast sender's](flowing-uploads.md#several-stripes-to-a-call) have, and sends 0.3 s of uploads to one volume.
+With a wait of 80 ms, on top of all the above, one run of 16 s had uploads at 185 and 276 ms. The nodes took 13.8 cores and the gateways 9.5, and **6.4 were idle,** where 4.6 had been on another machine.
+
+It is meant to wait only while the nodes are slow, so that a change gets those cores and the calm loses nothing. **That was not timed:** the script for those runs gave up on its first change after 170 s, left the cluster running, and so spoilt the rest. Before it goes in:
+
+- A node fails a whole call if one of its stripes is withdrawn, or has another root. So a withdrawal must drop only its own slivers, and a second try must go alone.
+- Without the common volume, stripes meet on only half of their holders, which saves a third of the calls and not over half (computed).
+
+## Left
+
+- A call still costs half as much again as the floor. What remains is flat at both ends.
+- `fleet up` doesn't fork its nodes. They would become the forker's children, which operators' scripts would notice, and the gain with a few nodes to a core is unmeasured.
+- The interval as a function of idle time was timed only together with that patch. The table's rows have fixed intervals, of which 80 ms is what the function gives at that load.
