@@ -124,6 +124,19 @@ tests:
             exp_annotations:
               summary: An upload has changed in a gateway's memory. Test that machine's memory.
 
+  - name: a gateway can't save its reads
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_reads_failed_saves{instance="g1"}', values: '0+2x12' }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: ShardtideReadsUnrecorded }
+      - eval_time: 11m
+        alertname: ShardtideReadsUnrecorded
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g1 }
+            exp_annotations:
+              summary: The gateway g1 can't keep or save its record of reads. Its log says why.
+
   - name: no coordinator runs in one of two clusters
     interval: 1m
     input_series:

@@ -127,6 +127,15 @@ groups:
         annotations:
           summary: An upload has changed in a gateway's memory. Test that machine's memory.
 
+      - alert: ShardtideReadsUnrecorded
+        expr: >
+          shardtide_reads_failed_saves >= 20
+            or increase(shardtide_reads_missed_total[1h]) > 0
+            or increase(shardtide_reads_disk_failures_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway {{ $labels.instance }} can't keep or save its record of reads. Its log says why.
+
       # A process that was stopped cleanly is not dead. One that has been dead for a day is forgotten.
       - alert: ShardtideProcessDead
         expr: max by (cluster, role, name) (shardtide_process_dead) == 1

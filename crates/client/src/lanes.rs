@@ -59,6 +59,7 @@ impl Lane {
         match C::KIND {
             Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
             Idempotent::<RevokeToken>::KIND
+            | Idempotent::<protocol::links::RevokeLink>::KIND
             | Idempotent::<EditToken>::KIND
             | Idempotent::<SetGroup>::KIND
             | Idempotent::<protocol::sign_on::SetIssuer>::KIND => Lane::Revocations,
@@ -76,6 +77,7 @@ impl Lane {
             | ListHidden::KIND
             | ListVersions::KIND
             | ListEvents::KIND
+            | protocol::reads::FindReads::KIND
             | ListMultiparts::KIND
             | GetCertificate::KIND
             | GetFixity::KIND => Lane::Listings,

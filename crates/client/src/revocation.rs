@@ -137,8 +137,10 @@ impl Client {
             return Err(CatalogError::Revoked.into());
         }
         if let Some(request) = RequestContext::current() {
-            request.set_token(token);
             request.set_token_name(&grant.name);
+            // A token that is refused here is not the request's, so nothing takes that for a right just lost.
+            self.check_way_in(grant, &request)?;
+            request.set_token(token);
             grant
                 .expires
                 .filter(|_| grant.person.is_some())
@@ -161,6 +163,19 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// The limits on where a request may come from, and on links.
+    fn check_way_in(&self, grant: &Grant, request: &RequestContext) -> Result<()> {
+        let access = self.view()?.access;
+        let is_revoked = |it| access.has_revoked(it) || self.lost_revocations.read().contains(&it);
+        let why = match request.link() {
+            Some(used) if is_revoked(used.link.as_token()) => CatalogError::LinkRevoked,
+            Some(used) if grant.no_links && !used.is_own => CatalogError::NoLinks,
+            _ if !grant.works_from(request.source().address) => CatalogError::WrongNetwork,
+            _ => return Ok(()),
+        };
+        Err(why.into())
     }
 
     /// Nodes tell only that a revision has been revoked. What has taken its place may be nearly as much,
@@ -284,6 +299,7 @@ fn time_until(end: Date, now: std::time::SystemTime) -> Duration {
 
 fn allows(access: &Access, token: TokenHash, request: &RequestContext) -> bool {
     access.grant_of(token).is_some_and(|it| request.is_allowed_by(&it))
+        && request.link().is_none_or(|it| !access.has_revoked(it.link.as_token()))
 }
 
 fn lacks(view: &Option<View>, token: TokenHash) -> bool {

@@ -26,7 +26,7 @@ use crate::{
 
 /// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    crate::usage::routes(crate::tokens::routes(routes))
+    crate::usage::routes(crate::tokens::routes(crate::reads::routes(routes)))
         .call(|me, call: Advance| me.advance(call, Requester::default()))
         .call(|me, OnBehalf(by, call): OnBehalf<Advance>| me.advance(call, by))
         .call(Coordinator::retire)

@@ -7,6 +7,7 @@ use ledger::{Result, Txn};
 use protocol::{
     EventCursor, RpcError,
     catalog::{Edit, Idempotent},
+    links::RevokeLink,
     rights::{EditToken, GetUses, NoteUses, SetGroup, require_version_13},
     sign_on::{SetIssuer, SignIn},
     to_coordinator::{GrantToken, RevokeToken},
@@ -28,6 +29,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(|me, call| me.obey(call, |txn, it| set_group(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| set_issuer(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| sign_in(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| revoke_link(txn, it).boxed()))
         .call(Coordinator::note_uses)
         .call(async |me, GetUses {}| Ok(me.ledger.reader().token_uses().await?))
 }
@@ -65,6 +67,11 @@ async fn last_event(txn: &mut Txn) -> Result<EventCursor> {
 
 async fn revoke(txn: &mut Txn, RevokeToken(name): RevokeToken) -> Result<()> {
     Ok(txn.access_mut().revoke(&name)?)
+}
+
+async fn revoke_link(txn: &mut Txn, RevokeLink { link }: RevokeLink) -> Result<()> {
+    require_version_13(txn.fleet().version, "revoking a link")?;
+    Ok(txn.access_mut().revoke_link(link)?)
 }
 
 async fn edit_token(txn: &mut Txn, edit: EditToken) -> Result<()> {

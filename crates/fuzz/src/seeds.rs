@@ -459,6 +459,22 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             groups: [name()].into(),
             proved_at: Default::default(),
         }),
+        spell(
+            b'c',
+            protocol::reads::SaveReads {
+                id: protocol::BatchId([1; 16]),
+                batch: protocol::reads::ReadBatch {
+                    gateway: name(),
+                    reads: vec![],
+                    missed: 1,
+                    follows_a_loss: false,
+                },
+                after: None,
+            },
+        ),
+        spell(b'c', protocol::reads::HasReads { id: protocol::BatchId([1; 16]) }),
+        spell(b'c', protocol::reads::FindReads { under: Some(name()), ..Default::default() }),
+        edit(protocol::links::RevokeLink { link: protocol::LinkId([1; 8]) }),
         edit(RevokeToken(name())),
         spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),

@@ -9,6 +9,7 @@ import { showSick } from "./health.js";
 import { showMap } from "./map.js";
 import { $, show } from "./page.js";
 import { showProcesses } from "./processes.js";
+import { findReads } from "./reads.js";
 import { scopesWith, useGrant } from "./rights.js";
 import { wireSignOn } from "./sign-on.js";
 import { showUsage } from "./usage.js";
@@ -20,6 +21,7 @@ async function refresh() {
   const [status, traffic, grant] = await Promise.all(["status", "traffic", "whoami"].map(get));
   useGrant(grant);
   document.body.classList.toggle("is-admin", scopesWith("operate").length > 0);
+  $("audit").hidden = !scopesWith("audit").length;
   show("sign-out", `Sign out ${grant.name}`);
   showAnswers(status, { scopes: scopesWith("list").includes("*") ? [] : scopesWith("open") });
   showSick(status);
@@ -53,6 +55,7 @@ async function follow() {
     await new Promise((resume) => setTimeout(resume, REFRESH_MS));
   }
   showOutage(null);
+  ["reads", "reads-note"].forEach((id) => show(id));
   main.hidden = $("sign-out").hidden = true;
   $("sign-in").hidden = false;
 }
@@ -71,6 +74,10 @@ $("sign-out").onclick = () => {
 $("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp();
+};
+$("find-reads").onsubmit = (event) => {
+  event.preventDefault();
+  findReads();
 };
 wireActions();
 wireSignOn().then(follow);

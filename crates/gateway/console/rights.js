@@ -12,6 +12,7 @@ const ROLES = {
   add: ["upload", "add", "write", "admin"],
   write: ["write", "admin"],
   open: ["read", "upload", "add", "write", "admin"],
+  audit: ["audit", "admin"],
   operate: ["operator", "admin"],
 };
 

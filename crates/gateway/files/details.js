@@ -130,7 +130,7 @@ export async function openDetails(name) {
   body.append(make("div",
     await preview(shown, header("content-type") ?? ""),
     make("div.row.toolbar", facts, await download(shown, "a.download"), remove),
-    sharing(target),
+    !document.body.classList.contains("makes-no-links") && sharing(target),
   ));
   const id = header("x-shardtide-content-id");
   body.append(...(await certificate(name, id)));

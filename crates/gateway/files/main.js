@@ -8,7 +8,7 @@ import { chosen, dropped, perhapsRenamed } from "./dropped.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
 import { enqueue, isUploading, keepOnly, stopUploads } from "./queue.js";
-import { s3, useKey } from "./s3.js";
+import { disownLinks, s3, useKey } from "./s3.js";
 import { hideUnfinished, showUnfinished } from "./unfinished.js";
 import { announceChange, attempt, input, isChromium } from "./widgets.js";
 
@@ -54,6 +54,7 @@ async function enter() {
   useGrant(grant);
   if (!scopesWith("open").length) throw new Error(READS_NO_FILES[grant.role] ?? `${grant.name} is in no group that has files. Ask an admin.`);
   useKey(key);
+  flags.toggle("makes-no-links", Boolean(grant.no_links));
   keepOnly((name) => covers("open", name));
   show("sign-out", `Sign out ${grant.name}`);
   document.querySelector("main").hidden = $("sign-out").hidden = false;
@@ -139,6 +140,7 @@ $("new-folder").onclick = () => {
 $("sign-out").onclick = () => {
   if (isUploading() && !confirm("Sign out, and stop the uploads?")) return;
   stopUploads();
+  disownLinks();
   token.forget();
   location.reload();
 };

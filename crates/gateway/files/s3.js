@@ -41,7 +41,13 @@ export const useKey = (key) => void (accessKey = key);
 const signer = () => new Signer(accessKey, new Date(Date.now() + skewMs));
 
 /** @type {(target: Target, seconds: number) => Promise<string>} */
-export const link = (target, seconds) => signer().link(target, seconds);
+export const link = async (target, seconds) => {
+  document.cookie = `${await signer().cookie()}; path=/s3; max-age=86400; samesite=strict${location.protocol === "https:" ? "; secure" : ""}`;
+  return signer().link(target, seconds);
+};
+
+/** For signing out. */
+export const disownLinks = () => void (document.cookie = `own-${accessKey?.access_key}=; path=/s3; max-age=0`);
 
 /** @type {(parent: Document | Element | null, tag: string) => Element[]} */
 export const all = (parent, tag) => Array.from(parent?.getElementsByTagName(tag) ?? []);

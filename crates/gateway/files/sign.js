@@ -93,6 +93,11 @@ export class Signer {
     return { url: urlOf(target), headers: { ...headers, authorization } };
   }
 
+  /** By this the gateway tells this browser's use of a link from that of somebody who was given it. */
+  async cookie() {
+    return `own-${this.#credential.split("/")[0]}=${hex(await hmac(utf8(`AWS4${this.#secret}`), "own page"))}`;
+  }
+
   /**
    * @param {Target} target
    * @param {number} seconds

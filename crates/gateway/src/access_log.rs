@@ -144,6 +144,8 @@ struct Line<'a> {
     request: &'a str,
     address: Option<IpAddr>,
     by: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    link: Option<protocol::LinkId>,
     method: &'a str,
     host: Option<&'a str>,
     path: &'a str,
@@ -176,6 +178,7 @@ impl Drop for Entry {
             request: self.context.id(),
             address: self.context.source().address,
             by,
+            link: self.context.link().filter(|it| by.is_some() && !it.is_own).map(|it| it.link),
             method: self.method.as_str().get(..16).unwrap_or(self.method.as_str()),
             host: self.host.as_deref(),
             path: &self.path,

@@ -12,6 +12,7 @@ use client::Transfer;
 use http_body_util::BodyExt;
 use protocol::{Certificate, ContentId, Grant, report::Saved};
 use s3::range::{self, Wanted};
+use telemetry::{Fetched, RequestContext};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -209,13 +210,16 @@ pub async fn get(
         Method::HEAD => gateway.client.check_not_lost(id).await.map(|()| Body::empty())?,
         _ => {
             gateway.meters.downloaded.inc_by(range.end - range.start);
-            match asked.is_some_and(|asked| asked.ends_with('-')) {
+            let bytes = range.end - range.start;
+            let body = match asked.is_some_and(|asked| asked.ends_with('-')) {
                 true => Body::from_stream(gateway.client.seek(blob, range).await?),
                 false if reads_ahead => {
                     Body::from_stream(gateway.client.open_reading_ahead(blob, range).await?)
                 }
                 false => Body::from_stream(gateway.client.open(blob, range).await?),
-            }
+            };
+            RequestContext::note_fetched(Fetched { id, name: None, bytes, is_copy: false });
+            body
         }
     };
     Ok((status, part, validators, headers, body).into_response())

@@ -18,7 +18,7 @@ macro_rules! files {
 
 const FILES: &[(&str, &str)] = files! {
     "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "press.js", "processes.js",
-        "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js", "rights.js", "sign-on.js", "usage.js";
+        "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js", "reads.js", "rights.js", "sign-on.js", "usage.js";
     "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "listing.js", "place.js",
         "queue.js", "s3.js", "sign.js", "tries.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
 };

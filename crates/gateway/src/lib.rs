@@ -1,4 +1,4 @@
-//! A gateway: the cluster's HTTP API, on top of its client. It keeps nothing that matters.
+//! A gateway: the cluster's HTTP API, on top of its client. It keeps nothing but the reads that it has served.
 
 mod access_log;
 mod admin;
@@ -24,6 +24,8 @@ mod origin;
 mod plain_http;
 mod probes;
 mod problem;
+mod proxies;
+mod reads;
 mod requests;
 mod resumable;
 mod revocation;
@@ -36,14 +38,14 @@ mod undelete;
 mod upgrade;
 mod usage;
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use axum::{Router, extract::State, middleware, response::Response, routing::get};
 pub use blobs::READ_AHEAD;
 use client::Client;
 pub use freshness::ECHO;
 pub use problem::{NO_SUCH_REQUEST, PROBLEM_JSON, unparsed};
-use protocol::Secrets;
+use protocol::{AddressRange, Secrets};
 pub use server::{Server, Tls};
 use tokio::net::TcpListener;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -54,6 +56,8 @@ use crate::{json::Json, problem::Problem};
 
 /// An S3 copy may name two keys of 3 KB, once they are escaped, and store 8 KB of headers.
 const MOST_HEAD: usize = 32 << 10;
+
+const SAVE_AT_END_WITHIN: Duration = Duration::from_secs(2);
 
 /// For middleware. Handlers go through [`auth`].
 type Via = State<Arc<Gateway>>;
@@ -71,6 +75,10 @@ pub struct Config {
     /// It refuses callers at any other address.
     pub is_for_loopback: bool,
     pub s3_domains: s3::Domains,
+    /// They may say whom they forward for.
+    pub trusted_proxies: Vec<AddressRange>,
+    /// For its own copy of the record of reads.
+    pub reads_folder: PathBuf,
 }
 
 pub struct Gateway {
@@ -87,6 +95,8 @@ pub struct Gateway {
     readings: etag::Readings,
     issuers: sign_on::Issuers,
     access_log: access_log::AccessLog,
+    trusted_proxies: Vec<AddressRange>,
+    reads: reads::Recorder,
 }
 
 impl Gateway {
@@ -99,6 +109,8 @@ impl Gateway {
             tracing::warn!("{}", plain_http::ONLY_LOOPBACK);
         }
         Ok(Arc::new(Gateway {
+            reads: reads::Recorder::start(config.name.clone(), config.reads_folder)?,
+            trusted_proxies: config.trusted_proxies,
             name: config.name,
             hosts: config.hosts,
             client: Client::new(network.clone(), &config.coordinators, config.memory),
@@ -138,6 +150,9 @@ impl Gateway {
                 client.keep_rewriting()
             )
         }));
+        let own = self.clone();
+        let saving = host::spawn(async move { own.reads.keep_saving(&own.client).await });
+        let saving = AbortOnDropHandle::new(saving);
         let rule = self.plain_http(None, s3::unparsed);
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
@@ -149,7 +164,10 @@ impl Gateway {
             .server
             .serve([(listener, routes, unparsed), (s3_listener, s3, s3::unparsed)], stop.clone());
         tokio::join!(serve, self.heartbeat.run(&self.client, &self.name, &self.hosts, stop));
-        self.access_log.flush().await;
+        drop(saving);
+        // It may never start again.
+        let save = tokio::time::timeout(SAVE_AT_END_WITHIN, self.reads.save(&self.client));
+        _ = tokio::join!(self.access_log.flush(), save);
         Ok(())
     }
 
@@ -183,6 +201,8 @@ impl Gateway {
             .routes(routes!(undelete::hidden))
             .routes(routes!(undelete::undelete))
             .routes(routes!(events::events))
+            .routes(routes!(reads::reads))
+            .routes(routes!(tokens::revoke_link))
             .routes(routes!(resumable::save_part))
             .routes(routes!(resumable::parts, resumable::finish, resumable::abort))
             .routes(routes!(admin::status))

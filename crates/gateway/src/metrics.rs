@@ -60,6 +60,7 @@ impl Gateway {
         self.meters.refused_uploads.register(registry);
         let help = "Lines of the access log that could not be written";
         registry.register("access_log_dropped_lines", help, self.access_log.dropped.clone());
+        self.reads.register(registry);
         let client = self.client.clone();
         telemetry::register(registry, &self.network, move |sink| {
             let ready = |service| u8::from(client.check_ready(service).is_ok()).into();

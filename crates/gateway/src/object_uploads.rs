@@ -18,6 +18,7 @@ use protocol::{
     objects::{NameBlob, NewObject, ObjectSummary, SavedObject},
 };
 use s3::{BackgroundMd5, validation};
+use telemetry::{Fetched, RequestContext};
 
 use crate::{
     Answer, Gateway,
@@ -377,6 +378,12 @@ async fn name_existing(
     let object = match write.keep(current) {
         Some(same) => same,
         None => {
+            RequestContext::note_fetched(Fetched {
+                id,
+                name: None,
+                bytes: blob.size,
+                is_copy: true,
+            });
             let etag = readings.etag_of(client, &write.new, &blob.stripes).await?;
             write.object(blob.size, etag)?
         }

@@ -70,6 +70,9 @@ impl From<client::Error> for Problem {
                 | CatalogError::MayNotOverwrite
                 | CatalogError::Locked
                 | CatalogError::MayNotLock
+                | CatalogError::WrongNetwork
+                | CatalogError::NoLinks
+                | CatalogError::LinkRevoked
                 | CatalogError::OverQuota(_)
                 | CatalogError::DeletedBucketHasLock,
             ) => StatusCode::FORBIDDEN,

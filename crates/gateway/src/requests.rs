@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use scopeguard::ScopeGuard;
 use telemetry::RequestContext;
 
-use crate::{Gateway, Via, expect::Reminders, origin};
+use crate::{Gateway, Via, expect::Reminders, origin, proxies};
 
 pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Response {
     let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
@@ -59,14 +59,21 @@ async fn serve(
     let context = RequestContext::new(request.method().as_str(), request.uri().path(), refusals);
     let parameters = request.uri().query().map_or(0, |query| query.split('&').count());
     let context = context.with_fields(request.headers().len() + parameters);
-    let context = context.with_address(request.extensions().get().copied());
+    let behind = |&peer| proxies::client_address(&gateway.trusted_proxies, peer, request.headers());
+    let context = context.with_address(request.extensions().get().and_then(behind));
     let context = context.with_body_len(body_len(&request));
     key.inspect(|key| context.set_key(key));
     let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
     let reminders = Reminders::of(&request);
+    // A copy may take effect though its client has left.
+    let recorded = scopeguard::guard(&context, |it| gateway.record_read(it));
     let answer = run_noting_hang_up(&context, request, |it| next.run(it));
     let mut response = reminders.until(pin!(answer), || gateway.client.is_ledger_away()).await;
+    if response.status().is_client_error() {
+        context.take_fetched();
+    }
+    drop(recorded);
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
     for &name in id_headers {
         response.headers_mut().insert(name, id.clone());

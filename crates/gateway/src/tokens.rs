@@ -6,7 +6,9 @@ use axum::{
 };
 use client::Client;
 use protocol::{
-    AccessKey, Grant, RpcError, TokenHash, new_token,
+    AccessKey, Grant, LinkId, RpcError, TokenHash,
+    links::RevokeLink,
+    new_token,
     report::{Created, NewToken, Revoked},
     rights::{ListedGroup, ListedToken, NewGroup, SetGroup, TokenChange, require_version_13},
     to_coordinator::RevokeToken,
@@ -118,6 +120,18 @@ pub async fn revoke_token(admin: Admin, Path(name): Path<String>) -> Answer<Revo
     let (client, revoke) = (&gateway.client, RevokeToken(name.clone()));
     client.command_by(revoke, |command| async move { client.revoke(&command).await }).await?;
     Ok(Json(Revoked { revoked: name }))
+}
+
+/// Revoke one presigned link, by the ID that the record of reads gives it
+#[utoipa::path(
+    delete, path = "/v1/links/{link}", params(("link" = LinkId, Path)),
+    responses((status = 200, body = Revoked)),
+)]
+pub async fn revoke_link(admin: Admin, Path(link): Path<LinkId>) -> Answer<Revoked> {
+    let client = &admin.unscoped()?.client;
+    require_upgrade(client, "revoking a link").await?;
+    client.revise(RevokeLink { link }).await?;
+    Ok(Json(Revoked { revoked: link.to_string() }))
 }
 
 /// Get this token's key for S3, which can do the same

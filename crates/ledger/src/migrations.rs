@@ -31,6 +31,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/31_usage.sql"),
     include_str!("../migrations/34_plain.sql"),
     include_str!("../migrations/33_event_folders.sql"),
+    include_str!("../migrations/37_reads.sql"),
 ];
 
 /// How many a cluster of the [oldest version](ClusterVersion::oldest) has. Later ones may meet a ledger
@@ -162,7 +163,7 @@ mod tests {
         let others =
             "head sessions leases plain_leases multiparts parts idempotency_keys stripes extents scrubs fscks
                       findings commits edits edits_head lost_blobs events snapshots snapshot_pieces
-                      usage upload_charges event_folders";
+                      usage upload_charges event_folders read_batches read_terms";
         let known = [in_part, others].into_iter().flat_map(str::split_whitespace);
         let known = Vec::from_iter(known.chain(crate::catalog_pages::REPLACED.iter().copied()));
         for rest in MIGRATIONS.iter().flat_map(|sql| sql.split("CREATE TABLE ").skip(1)) {

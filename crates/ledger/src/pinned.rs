@@ -8,6 +8,7 @@ use protocol::{
     fixity::ScrubRecord,
     fleet::{Fleet, FleetDelta},
     fsck::Finding,
+    reads::ReadBatch,
     snapshot::PieceBody,
 };
 
@@ -31,6 +32,6 @@ fn stored_records_are_as_pinned() {
         Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
         FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest, Forgotten,
         NextSnapshot, PlaceInCatalog, CatalogRows, PieceBody, ReplacedCatalog, Server,
-        Place, HoldCharge, UploadCharge,
+        Place, HoldCharge, UploadCharge, ReadBatch,
     }
 }

@@ -1,5 +1,8 @@
 //! `undelete` after random histories, against a model that knows only what each key has shown, and when.
 
+#[path = "histories/reads.rs"]
+mod reads;
+
 use std::{collections::BTreeSet, slice, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};

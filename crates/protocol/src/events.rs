@@ -187,8 +187,9 @@ audited! {
         let lock = longest_lock_seconds.filter(|&it| it > 0).map(|it| format!("{it}s"));
         let limits = option("--expires", *expires) + &option("--longest-lock", lock);
         let scopes = each("--scope", scopes) + &each("--group", groups);
+        let places = each("--from", &it.grant.networks) + &flag("--no-links", it.grant.no_links);
         let holds = flag("--take-over-holds", it.take_over_holds);
-        format!("token create {name} --role {role}{scopes}{limits}{holds}")
+        format!("token create {name} --role {role}{scopes}{limits}{places}{holds}")
     };
     EditToken: Grant, |it| [
         format!("token edit {}", it.name),
@@ -199,6 +200,10 @@ audited! {
         each("--remove-group", &it.change.remove_groups),
         option("--expires", it.change.expires_in_seconds.map(|it| format!("{it}s"))),
         flag("--let-in", it.change.let_in),
+        each("--from", it.change.networks.iter().flatten()),
+        flag("--from-anywhere", it.change.networks.as_ref().is_some_and(Vec::is_empty)),
+        flag("--no-links", it.change.no_links == Some(true)),
+        flag("--allow-links", it.change.no_links == Some(false)),
         flag("--never-expires", it.change.never_expires),
         option("--longest-lock", it.change.longest_lock_seconds.map(|it| format!("{it}s"))),
     ].concat();
@@ -219,6 +224,7 @@ audited! {
     };
     SignIn: Grant, |it| format!("login {:?} --subject {:?}{}", it.name, it.subject, each("--group", &it.groups));
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
+    crate::links::RevokeLink: Revoke, |it| format!("token revoke-link {}", it.link);
     Advance: Command, |it| [
         "epoch advance".into(),
         option("--from", it.from),

@@ -2,11 +2,13 @@
 //!
 //! Every question names a right, since one that a token has in one scope it may lack in another.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
-    EventCursor, Permit, Reach, Revision, Right, Role, RpcError, Scope, fixity::Date,
+    AddressRange, EventCursor, Permit, Reach, Revision, Right, Role, RpcError, Scope, fixity::Date,
     role::TAKES_NO_SCOPE, sign_on::Person,
 };
 
@@ -14,6 +16,8 @@ use crate::{
 pub const MOST_SCOPES: usize = 100;
 
 pub const MOST_GROUPS: usize = 100;
+
+const MOST_NETWORKS: usize = 100;
 
 /// What a token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -48,6 +52,13 @@ pub struct Grant {
     /// If it is no token's, but that of somebody's sessions.
     #[serde(skip)]
     pub person: Option<Person>,
+    /// If there are any, it and its links work only from these, such as `10.2.0.0/16`.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub networks: Vec<AddressRange>,
+    /// The links and forms that its key signs are refused.
+    #[serde(default)]
+    pub no_links: bool,
 }
 
 impl Grant {
@@ -65,7 +76,22 @@ impl Grant {
             revision: None,
             widened_after: None,
             person: None,
+            networks: vec![],
+            no_links: false,
         }
+    }
+
+    /// `None` is an address that isn't known.
+    pub fn works_from(&self, address: Option<IpAddr>) -> bool {
+        self.networks.is_empty()
+            || address.is_some_and(|address| self.networks.iter().any(|it| it.contains(address)))
+    }
+
+    /// Whether it works from wherever the other does, and with links if that does.
+    pub(crate) fn works_wherever(&self, other: &Grant) -> bool {
+        let is_covered = |theirs| self.networks.iter().any(|own| own.covers(theirs));
+        let has_all = !other.networks.is_empty() && other.networks.iter().all(is_covered);
+        (self.networks.is_empty() || has_all) && (other.no_links || !self.no_links)
     }
 
     /// Where it has this right. `None` is everywhere.
@@ -156,6 +182,8 @@ impl Grant {
             || self.revision.is_some()
             || self.widened_after.is_some()
             || self.person.is_some()
+            || !self.networks.is_empty()
+            || self.no_links
     }
 
     /// For a request that needs this right where it lacks it.
@@ -190,7 +218,7 @@ impl Grant {
         let texts = texts.chain(self.groups.iter().map(String::len)).map(|len| len + 2);
         let terms = LIMITED * usize::from(is_limited) + REVISED * usize::from(self.has_new_terms());
         let person = self.person.as_ref().map_or(0, |it| 50 + it.issuer.len() + it.subject.len());
-        person + self.name.len() + texts.sum::<usize>() + terms
+        person + 24 * self.networks.len() + self.name.len() + texts.sum::<usize>() + terms
     }
 
     pub(crate) fn check(&self) -> Result<(), RpcError> {
@@ -202,6 +230,8 @@ impl Grant {
             Err(RpcError::Invalid(format!("a token has at most {MOST_SCOPES} scopes")))
         } else if self.groups.len() > MOST_GROUPS {
             Err(RpcError::Invalid(format!("a token has at most {MOST_GROUPS} groups")))
+        } else if self.networks.len() > MOST_NETWORKS {
+            Err(RpcError::Invalid(format!("a token has at most {MOST_NETWORKS} networks")))
         } else {
             Ok(())
         }
@@ -251,6 +281,10 @@ enum Terms {
         widened_after: Option<EventCursor>,
         #[serde(default)]
         person: Option<Person>,
+        #[serde(default)]
+        networks: Vec<AddressRange>,
+        #[serde(default)]
+        no_links: bool,
     },
 }
 
@@ -271,6 +305,8 @@ impl Serialize for Grant {
             revision,
             widened_after,
             person,
+            networks,
+            no_links,
         } = self.clone();
         let terms = match (role, &scopes[..], expires, longest_lock_seconds) {
             _ if self.has_new_terms() => Terms::Revised {
@@ -283,6 +319,8 @@ impl Serialize for Grant {
                 revision,
                 widened_after,
                 person,
+                networks,
+                no_links,
             },
             (Role::Read, [], None, None) => Terms::Read,
             (Role::Write, [], None, None) => Terms::Write,
@@ -320,6 +358,8 @@ impl<'de> Deserialize<'de> for Grant {
                 revision,
                 widened_after,
                 person,
+                networks,
+                no_links,
             } => Grant {
                 scopes,
                 expires,
@@ -329,6 +369,8 @@ impl<'de> Deserialize<'de> for Grant {
                 revision,
                 widened_after,
                 person,
+                networks,
+                no_links,
                 ..Grant::new(name, role)
             },
         })

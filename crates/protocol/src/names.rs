@@ -163,4 +163,8 @@ digests! {
     EventCursor(20);
     /// A piece of a snapshot of the catalog, drawn at random.
     PieceId(16);
+    /// A batch in the record of reads.
+    BatchId(16);
+    /// A presigned link: a short hash of its signature.
+    LinkId(8);
 }

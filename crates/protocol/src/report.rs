@@ -343,17 +343,34 @@ pub struct NewToken {
     /// It also has what these allow. For nothing else, give it the role `none`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub groups: Vec<String>,
+    /// Limits it and its links to these, such as `10.2.0.0/16`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub networks: Vec<crate::AddressRange>,
+    /// Refuses the links and forms that its key signs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_links: bool,
 }
 
 impl NewToken {
     pub fn grant(self, now: Date) -> Grant {
-        let NewToken { name, role, scopes, expires_in_seconds, longest_lock_seconds, groups } =
-            self;
+        let NewToken {
+            name,
+            role,
+            scopes,
+            expires_in_seconds,
+            longest_lock_seconds,
+            groups,
+            networks,
+            no_links,
+        } = self;
         Grant {
             scopes,
             expires: expires_in_seconds.map(|it| after(now, it)),
             groups: BTreeSet::from_iter(groups).into_iter().collect(),
             longest_lock_seconds,
+            networks,
+            no_links,
             ..Grant::new(name, role)
         }
     }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, ClusterVersion, EventCursor, Grant, Permit, Revision, Role, RpcError, Scope, TokenHash,
+    Access, AddressRange, ClusterVersion, EventCursor, Grant, Permit, Revision, Role, RpcError,
+    Scope, TokenHash,
     access::revision_of,
     call::calls,
     fixity::Date,
@@ -30,6 +31,9 @@ impl Grant {
     pub fn check_known_at(&self, version: ClusterVersion) -> Result<(), RpcError> {
         match (self.is_known_to_version_12(), self.groups.is_empty()) {
             (true, _) => Ok(()),
+            _ if self.no_links || !self.networks.is_empty() => {
+                require_version_13(version, "a limit on a token's networks or links")
+            }
             (false, true) => require_version_13(version, &format!("the role {}", self.role)),
             (false, false) => require_version_13(version, "a group"),
         }
@@ -85,6 +89,10 @@ pub struct TokenChange {
     pub longest_lock_seconds: Option<u64>,
     /// Lets a person who was revoked sign in again. Their earlier sessions stay ended.
     pub let_in: bool,
+    /// They replace its networks. With none it works from anywhere.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub networks: Option<Vec<AddressRange>>,
+    pub no_links: Option<bool>,
 }
 
 /// Tells of the tokens that have been used lately.
@@ -181,6 +189,8 @@ impl TokenChange {
             (Some(seconds), false) => Some(after(now, seconds)),
             (None, never) => old.expires.filter(|_| !never),
         };
+        new.networks = self.networks.clone().unwrap_or(new.networks);
+        new.no_links = self.no_links.unwrap_or(new.no_links);
         let kept = old.longest_lock_seconds.filter(|_| new.has_limited_locks());
         new.longest_lock_seconds = self.longest_lock_seconds.or(kept);
         // A token from before there was a limit keeps having none.
@@ -205,6 +215,7 @@ fn takes_anything_away(old: &Grant, new: &Grant) -> bool {
     let is_lower =
         |old: Option<u64>, new: Option<u64>| new.unwrap_or(u64::MAX) < old.unwrap_or(u64::MAX);
     !new.reaches_all_of(old)
+        || !new.works_wherever(old)
         || is_lower(old.expires.map(|it| it.0), new.expires.map(|it| it.0))
         || old.has_limited_locks() && is_lower(old.longest_lock_seconds, new.longest_lock_seconds)
 }

@@ -18,6 +18,7 @@ use crate::{
     body::HeldBody,
     detour::Verified,
     form::FormFile,
+    links,
     old_rclone::{self, OldRclone},
     operations::{self, ONLY, Operation, in_any_place},
     s5cmd::S5cmd,
@@ -65,7 +66,10 @@ impl S3Access for Keys {
             .map(|it| it.access_key.clone())
             .or(earlier.as_ref().map(|it| it.access_key.clone()));
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
-        let (_, token, grant) = self.find(&signer).await?;
+        let (key, token, grant) = self.find(&signer).await?;
+        if links::is_from_own_page(request.headers(), &key) {
+            RequestContext::current().inspect(RequestContext::set_link_is_own);
+        }
         let is_form = request.extensions_mut().get::<FormFile>().is_some();
         // A second pass no longer has the link's signature.
         let as_sent = earlier.as_ref().map_or(request.uri(), |it| &it.uri);

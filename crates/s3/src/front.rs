@@ -122,6 +122,9 @@ async fn forward(front: Front, request: Request) -> Result<Response, S3Error> {
     }
     let Front { service, client, keys, .. } = front;
     let fields = signing::check(&mut head)?;
+    if !head.headers.contains_key(name::AUTHORIZATION) {
+        telemetry::RequestContext::note_link(&fields.signature);
+    }
     head.extensions.insert(BucketRegion::asked_in(&fields.credential));
     restate(&mut head, !body.is_end_stream(), &fields, &keys).await?;
 

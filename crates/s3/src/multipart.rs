@@ -137,6 +137,8 @@ impl Archive {
             _ => fail!(InvalidArgument, "the range must be bytes=FIRST-LAST, within the source"),
         };
         let size = range.end - range.start;
+        let fetched = crate::read::fetched(name.clone(), &source, size, true);
+        telemetry::RequestContext::note_fetched(fetched);
         let blob = self.client.find_with_retries(source.blob).await?;
         let incoming = Incoming::of(self.client.open(blob, range).await?.err_into().boxed(), size)?;
         let part = self.save_part(target, input.part_number, incoming, Some((name, early))).await?;

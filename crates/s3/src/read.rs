@@ -8,8 +8,9 @@ use std::{
 use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use protocol::catalog::{CatalogError, FoundVersion, GetVersion, Object};
+use protocol::catalog::{CatalogError, FoundVersion, GetVersion, Name, Object};
 use s3s::{S3Error, S3Request, dto::*, s3_error};
+use telemetry::{Fetched, RequestContext};
 
 use crate::{
     Archive, checksum, dates, object_lock, parts,
@@ -34,13 +35,16 @@ impl Archive {
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let version = version_of!(request.input);
         self.client.screen(client::Transfer::Read)?;
+        let name = version.0.clone();
         let Found { object, metadata, range, headers } = self.find(version, &request).await?;
+        let fetched = fetched(name, &object, range.end - range.start, false);
         let blob = self.client.find(object.blob).await?;
         let is_open_ended = header(&request.headers, "range").is_some_and(|it| it.ends_with('-'));
         let body: BoxStream<Result<Bytes>> = match is_open_ended {
             true => self.client.seek(blob, range).await?.err_into().boxed(),
             false => self.client.open(blob, range).await?.err_into().boxed(),
         };
+        RequestContext::note_fetched(fetched);
         let body = body.map_err(S3Error::from);
         let body = s3s::Body::http_body_unsync(axum::body::Body::from_stream(body));
         let output = GetObjectOutput { body: Some(body.into()), metadata, ..Default::default() };
@@ -166,6 +170,10 @@ impl Archive {
         }
         Ok((source, found))
     }
+}
+
+pub fn fetched(name: Name, object: &Object, bytes: u64, is_copy: bool) -> Fetched {
+    Fetched { id: object.blob, name: Some((name, object.version())), bytes, is_copy }
 }
 
 pub fn source_name(headers: &HeaderMap) -> Result<GetVersion> {

@@ -96,6 +96,9 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::NoSuchVersion => S3ErrorCode::NoSuchVersion,
         CatalogError::Locked | CatalogError::BucketIsVersioned => S3ErrorCode::AccessDenied,
         CatalogError::MayNotLock | CatalogError::DeletedBucketHasLock => S3ErrorCode::AccessDenied,
+        CatalogError::WrongNetwork | CatalogError::NoLinks | CatalogError::LinkRevoked => {
+            S3ErrorCode::AccessDenied
+        }
         CatalogError::NoObjectLock => S3ErrorCode::InvalidRequest,
         CatalogError::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
         CatalogError::NoSuchUpload => S3ErrorCode::NoSuchUpload,

@@ -174,6 +174,8 @@ impl Archive {
         (GetVersion(from, version), found): (GetVersion, FoundVersion),
     ) -> Result<Copied> {
         let name = terms::name(&input.bucket, &input.key)?;
+        let fetched = crate::read::fetched(from.clone(), &found.object, found.object.size, true);
+        telemetry::RequestContext::note_fetched(fetched);
         let mut expect = terms::expect(headers, &self.grant, &name)?;
         let shown = found.shown_name();
         let FoundVersion { object: source, attributes, versioning } = found;

@@ -48,6 +48,7 @@ mod parameters;
 mod privacy;
 mod process;
 mod progress;
+mod reads;
 mod rebuilt_holds;
 mod recycler;
 mod retry;
@@ -94,6 +95,8 @@ enum Command {
     Undelete(undelete::Command),
     /// Show who wrote, deleted, granted or ordered what, the oldest first
     Events(events::Command),
+    /// Show who has fetched or copied what, the oldest first
+    Reads(reads::Command),
     /// Keep the same bucket of another cluster in step, with its metadata, tags and versions
     ///
     /// Without --follow it compares every key, copies what differs, and ends.
@@ -162,6 +165,7 @@ fn main() {
         Command::Holds(command) => block_on(command.run()),
         Command::Undelete(command) => block_on(command.run()),
         Command::Events(command) => block_on(command.run()),
+        Command::Reads(command) => block_on(command.run()),
         Command::Mirror(command) => block_on_transfer(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Settings(command) => block_on(command.run()),

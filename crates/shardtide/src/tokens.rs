@@ -1,4 +1,4 @@
-//! `token create`, `token edit`, `token list`, `token s3` and `token revoke`.
+//! `token create`, `token edit`, `token list`, `token s3`, `token revoke` and `token revoke-link`.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
 use protocol::{
-    AccessKey, Grant, Permit, Role, Scope,
+    AccessKey, AddressRange, Grant, LinkId, Permit, Role, Scope,
     objects::BucketSummary,
     report::{Created, NewToken, Revoked},
     rights::{ListedToken, TokenChange},
@@ -44,6 +44,12 @@ pub enum Command {
         /// Let it lock versions for compliance for this long, such as 90d, whatever a bucket's default
         #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
         longest_lock: Option<Duration>,
+        /// Have it and its links work only from this network. It can be given again
+        #[arg(long, value_name = "CIDR")]
+        from: Vec<AddressRange>,
+        /// Refuse the links and forms that its S3 key signs
+        #[arg(long)]
+        no_links: bool,
         /// Give it the holds and unfinished uploads that a revoked token has left under this name
         #[arg(long)]
         take_over_holds: bool,
@@ -94,6 +100,27 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
+    /// Make one presigned link stop working
+    RevokeLink {
+        /// The whole link, or the ID that `reads` shows
+        #[arg(value_parser = link_id)]
+        link: LinkId,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+}
+
+fn link_id(text: &str) -> Result<LinkId, &'static str> {
+    let Ok(url) = Url::parse(text) else {
+        return text.parse().map_err(|_| "that is neither a link nor the ID of one");
+    };
+    let signature = url.query_pairs().find(|it| it.0 == "X-Amz-Signature").map(|it| it.1);
+    // One that was cut short would be revoked in vain.
+    let signature =
+        signature.filter(|it| it.len() == 64 && it.bytes().all(|it| it.is_ascii_hexdigit()));
+    signature.map(|it| LinkId::of(&it)).ok_or("it has no whole X-Amz-Signature; put it in quotes")
 }
 
 #[derive(clap::Args)]
@@ -123,6 +150,16 @@ pub struct Change {
     /// Let a person who was revoked sign in again
     #[arg(long)]
     let_in: bool,
+    /// Replace the networks that it works from. It can be given again
+    #[arg(long, value_name = "CIDR")]
+    from: Vec<AddressRange>,
+    #[arg(long, conflicts_with = "from")]
+    from_anywhere: bool,
+    /// Refuse the links and forms that its S3 key signs, also those that exist
+    #[arg(long)]
+    no_links: bool,
+    #[arg(long, conflicts_with = "no_links")]
+    allow_links: bool,
 }
 
 impl From<Change> for TokenChange {
@@ -137,6 +174,8 @@ impl From<Change> for TokenChange {
             never_expires: change.never_expires,
             longest_lock_seconds: change.longest_lock.map(seconds),
             let_in: change.let_in,
+            networks: Some(change.from).filter(|it| change.from_anywhere || !it.is_empty()),
+            no_links: (change.no_links || change.allow_links).then_some(change.no_links),
         }
     }
 }
@@ -174,7 +213,9 @@ fn row(ListedToken { grant, last_used, subject, is_shut_out }: &ListedToken) -> 
     };
     let used = last_used.map_or("never used".into(), |date| format!("used {date}"));
     let groups = grant.groups.iter().map(|it| format!("group:{it}"));
-    let reach = grant.scopes.iter().map(Scope::to_string).chain(groups).join(" ");
+    let reach = grant.scopes.iter().map(Scope::to_string).chain(groups);
+    let reach = reach.chain(grant.networks.iter().map(|it| format!("from:{it}")));
+    let reach = reach.chain(grant.no_links.then(|| "no-links".into())).join(" ");
     [printable(&grant.name), role, until, used, printable(reach)]
 }
 
@@ -184,7 +225,10 @@ pub fn describe(grant: &Grant) -> String {
         own.map(|scope| Permit { role: grant.role, scope }).filter(|it| it.role != Role::None);
     let all = Vec::from_iter(own.chain(grant.permits.iter().cloned()));
     let until = grant.expires.map(|date| format!(", until {date}")).unwrap_or_default();
-    format!("{} is allowed {}{until}.", printable(&grant.name), allowed(&all))
+    let from = Some(grant.networks.iter().join(" or ")).filter(|it| !it.is_empty());
+    let from = from.map(|it| format!(", from {it}")).unwrap_or_default();
+    let links = if grant.no_links { ", with no links" } else { "" };
+    format!("{} is allowed {}{from}{links}{until}.", printable(&grant.name), allowed(&all))
 }
 
 pub async fn note_slips(api: Option<&Api>, kind: &str, scopes: &[Scope]) {
@@ -223,6 +267,8 @@ impl Command {
                 group,
                 expires,
                 longest_lock,
+                from,
+                no_links,
                 take_over_holds,
                 secret_file,
                 coordinators,
@@ -244,6 +290,8 @@ impl Command {
                     expires_in_seconds: expires.map(seconds),
                     longest_lock_seconds: longest_lock.map(seconds),
                     groups: group,
+                    networks: from,
+                    no_links,
                 };
                 let mut api = None;
                 let created: Created = match secret_file {
@@ -289,6 +337,12 @@ impl Command {
                     s3::REGION
                 );
                 output.show(&key, settings)
+            }
+            Command::RevokeLink { link, output, cluster } => {
+                let api = cluster.open()?.for_commands().await?;
+                let done: Revoked =
+                    api.tell(Method::DELETE, &format!("/v1/links/{link}"), &()).await?;
+                output.show(&done, format!("The link {link} is revoked."))
             }
             Command::Revoke { name, output, cluster } => {
                 let api = cluster.open()?.for_commands().await?;

@@ -13,7 +13,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::Purpose;
-pub use request::{Arrival, Origin, RefusedUploads, RequestContext};
+pub use request::{Arrival, Fetched, Origin, RefusedUploads, RequestContext};
 use wire::Network;
 
 /// Adds a role's metrics to a registry, with those of its network.

@@ -12,10 +12,11 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    Cause, Grant, IdempotencyKey, Reach, RequestId, Right, TokenHash,
-    catalog::{Attempt, Signed},
+    Cause, ContentId, Grant, IdempotencyKey, LinkId, Reach, RequestId, Right, TokenHash, VersionId,
+    catalog::{Attempt, Name, Signed},
     events::RequestSource,
     fixity::Date,
+    links::LinkUse,
 };
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
@@ -71,6 +72,15 @@ pub struct Arrival {
     pub heard: Option<IdempotencyKey>,
 }
 
+/// The content that a request reads, for the [record](protocol::reads).
+pub struct Fetched {
+    pub id: ContentId,
+    /// Unless it is asked for by its ID.
+    pub name: Option<(Name, VersionId)>,
+    pub bytes: u64,
+    pub is_copy: bool,
+}
+
 /// It goes with the task that serves the request, since errors become answers in places that
 /// are given nothing of the request, such as the S3 library's check of a key.
 #[derive(Clone)]
@@ -82,6 +92,8 @@ pub struct RequestContext {
     token_name: Arc<OnceLock<String>>,
     session_end: Arc<OnceLock<Date>>,
     needs: Arc<Mutex<Vec<(Right, Reach)>>>,
+    link: Arc<Mutex<Option<LinkUse>>>,
+    fetched: Arc<Mutex<Option<Fetched>>>,
     operation: Arc<OnceLock<String>>,
     key: Arc<OnceLock<String>>,
     origin: Arc<OnceLock<Origin>>,
@@ -108,6 +120,8 @@ impl RequestContext {
             token_name: Arc::default(),
             session_end: Arc::default(),
             needs: Arc::default(),
+            link: Arc::default(),
+            fetched: Arc::default(),
             operation: Arc::default(),
             key: Arc::default(),
             origin: Arc::default(),
@@ -200,6 +214,32 @@ impl RequestContext {
     /// Whether a later grant of its token has all that it has needed.
     pub fn is_allowed_by(&self, grant: &Grant) -> bool {
         self.needs.lock().iter().all(|(right, reach)| grant.reaches(*right, reach))
+            && grant.works_from(self.source.address)
+            && self.link().is_none_or(|it| it.is_own || !grant.no_links)
+    }
+
+    /// If it is signed as a link or a form is.
+    pub fn link(&self) -> Option<LinkUse> {
+        *self.link.lock()
+    }
+
+    /// For the current request, with the signature as it has come.
+    pub fn note_link(signature: &str) {
+        let used = LinkUse { link: LinkId::of(signature), is_own: false };
+        CURRENT.try_with(|it| *it.link.lock() = Some(used)).ok();
+    }
+
+    pub fn set_link_is_own(&self) {
+        self.link.lock().iter_mut().for_each(|it| it.is_own = true);
+    }
+
+    /// For the current request. It counts unless that is refused.
+    pub fn note_fetched(fetched: Fetched) {
+        CURRENT.try_with(|it| *it.fetched.lock() = Some(fetched)).ok();
+    }
+
+    pub fn take_fetched(&self) -> Option<Fetched> {
+        self.fetched.lock().take()
     }
 
     /// S3's name for it, such as `GetObject`.

@@ -57,6 +57,7 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
     overrule(desk, grant("old"), RevokeToken("ada".into())).await;
     desk.ask(&Idempotent::new(grant("between"))).await.unwrap();
     overrule(desk, RevokeToken("ada".into()), grant("new")).await;
+    overrule(desk, protocol::links::RevokeLink { link: protocol::LinkId::of("") }, rate(5)).await;
     let group = |permit: &str| SetGroup {
         name: "show".into(),
         permits: permit.parse().ok().map(|it| vec![it]),

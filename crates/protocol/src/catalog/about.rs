@@ -471,6 +471,16 @@ impl About for RevokeToken {
     }
 }
 
+impl About for crate::links::RevokeLink {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("link", &[&self.link.to_string()])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
 impl About for EditToken {
     fn subjects(&self) -> Subjects {
         Subjects::named("token", &[&self.name])

@@ -92,6 +92,13 @@ pub enum CatalogError {
     /// From version 13.
     #[error("{0}")]
     OverQuota(crate::usage::Excess),
+    /// Only a gateway gives this and the next two.
+    #[error("the token can't be used from this address")]
+    WrongNetwork,
+    #[error("the token may sign no links or forms")]
+    NoLinks,
+    #[error("the link has been revoked")]
+    LinkRevoked,
 }
 
 impl CatalogError {
@@ -105,7 +112,8 @@ impl CatalogError {
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
             | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
             | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned | MayNotLock
-            | DeletedBucketHasLock | OverQuota(_) | SourceChanged => false,
+            | DeletedBucketHasLock | OverQuota(_) | SourceChanged | WrongNetwork | NoLinks
+            | LinkRevoked => false,
         }
     }
 }
@@ -242,6 +250,7 @@ edits! {
     331: CreateLockedBucket => (), |_| Sets;
     332: ConfigureBucket => (), |_| Sets;
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
+    366: crate::links::RevokeLink => (), |_| Revokes;
     451: crate::upgrade::FinishUpgrade => (), |_| Sets;
     470: super::RefuseWrite => super::Refusal, |_| Destroys;
     471: super::ConfirmObject => Object, |_| Destroys;

@@ -3,7 +3,8 @@
 
 use super::*;
 use crate::{
-    fsck::*, rights::*, sign_on::*, to_coordinator::*, upgrade::FinishUpgrade, usage::SetQuota,
+    fsck::*, links::RevokeLink, rights::*, sign_on::*, to_coordinator::*, upgrade::FinishUpgrade,
+    usage::SetQuota,
 };
 
 pub trait HasRow {
@@ -52,6 +53,7 @@ rows! {
         Maintain: "a_commands_retry_gets_its_first_answer",
         GrantToken: "a_commands_retry_gets_its_first_answer",
         RevokeToken: "a_commands_retry_gets_its_first_answer",
+        RevokeLink: "a_commands_retry_gets_its_first_answer",
         EditToken: "a_commands_retry_gets_its_first_answer",
         SetGroup: "a_commands_retry_gets_its_first_answer",
         SetQuota: "a_commands_retry_gets_its_first_answer",

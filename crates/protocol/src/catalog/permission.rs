@@ -65,6 +65,7 @@ permissions! {
     FinishUpgrade: |_, grant| grant.may(Administer);
     GrantToken: |_, grant| grant.may(Administer);
     RevokeToken: |_, grant| grant.may(Administer);
+    crate::links::RevokeLink: |_, grant| grant.may(Administer);
     EditToken: |_, grant| grant.may(Administer);
     SetQuota: |_, grant| grant.may(Administer);
     SetIssuer: |_, grant| grant.may(Administer);

@@ -29,7 +29,9 @@ pub async fn verify_signature(fields: &Fields, keys: &Keys) -> Result<String> {
     if fields.get("awsaccesskeyid").is_some() {
         return Err(signing::refuse_version_2().into());
     }
-    let sent = hex::decode(fields.require("x-amz-signature")?).unwrap_or_default();
+    let sent = fields.require("x-amz-signature")?;
+    telemetry::RequestContext::note_link(sent);
+    let sent = hex::decode(sent).unwrap_or_default();
     let credential = Vec::from_iter(fields.require("x-amz-credential")?.split('/'));
     let ("AWS4-HMAC-SHA256", &[key, _, _, "s3", "aws4_request"]) =
         (fields.require("x-amz-algorithm")?, &credential[..])

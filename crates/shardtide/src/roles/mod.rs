@@ -251,8 +251,8 @@ pub struct Gateway {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(value_parser = crate::text::address)]
     coordinators: Vec<String>,
-    /// Where it remembers the other coordinators that it learns of [default: in
-    /// $XDG_STATE_HOME/shardtide, ~/.local/state/shardtide, or for root /var/lib/shardtide]
+    /// Where it remembers the other coordinators that it learns of. The folder FILE.reads has its record of
+    /// reads [default: in $XDG_STATE_HOME/shardtide, ~/.local/state/shardtide, or for root /var/lib/shardtide]
     #[arg(long, value_name = "FILE")]
     coordinators_file: Option<PathBuf>,
     /// What `status` calls it [default: the host's name and the port]
@@ -280,6 +280,9 @@ pub struct Gateway {
     /// Serve other machines without a certificate, on a network that nobody else can listen to. It overrules --require-tls
     #[arg(long)]
     allow_plain_http: bool,
+    /// Take the client's address from `X-Forwarded-For`, if a request comes from one of these
+    #[arg(long, value_name = "CIDR", value_delimiter = ',')]
+    trusted_proxies: Vec<protocol::AddressRange>,
     #[command(flatten)]
     service: Service,
 }
@@ -311,6 +314,7 @@ impl Gateway {
             tls_key,
             require_tls,
             allow_plain_http,
+            trusted_proxies,
             service,
         } = self;
         let s3_listen = s3_listen.unwrap_or((listen.ip(), listen.port().wrapping_add(1)).into());
@@ -336,7 +340,9 @@ impl Gateway {
         let about =
             registration(Role::Gateway, &name, host_in(&name).unwrap_or(&host), service.metrics);
         let usual = process::state_home().join(format!("shardtide/coordinators-of-{listen}"));
-        let discovery = Discovery::load(coordinators, coordinators_file.or(Some(usual)));
+        let coordinators_file = coordinators_file.unwrap_or(usual);
+        let reads_folder = coordinators_file.with_added_extension("reads");
+        let discovery = Discovery::load(coordinators, Some(coordinators_file));
         let coordinators = discovery.addresses();
         let config = gateway::Config {
             name,
@@ -346,6 +352,8 @@ impl Gateway {
             tls,
             is_for_loopback,
             s3_domains: s3_domains.check()?,
+            trusted_proxies,
+            reads_folder,
         };
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.

@@ -67,6 +67,7 @@ mod processes;
 mod proxies;
 mod quotas;
 mod reading_back;
+mod reads;
 mod rebuilt_holds;
 mod refusals;
 mod repair_traffic;

@@ -54,6 +54,10 @@ ROUTES = [
     ("GET /v1/events", ALL, ANY),
     ("GET /v1/events?bucket={bucket}", ALL, BUCKET),
     ("GET /v1/events?bucket={bucket}&prefix=day/", ALL, KEY),
+    ("GET /v1/reads", AUDITORS, NONE),
+    ("GET /v1/reads?bucket={bucket}", AUDITORS, BUCKET),
+    ("GET /v1/reads?bucket={bucket}&prefix=day/", AUDITORS, KEY),
+    ("DELETE /v1/links/{link}", ADMINS, NONE),
     ("GET /v1/access-key", ALL, ANY),
     ("GET /v1/blobs", READERS, ANY),
     ("GET /v1/blobs?all=true", READERS, NONE),
@@ -273,7 +277,7 @@ class Privileges(unittest.TestCase):
 
     def try_routes(self, holder):
         for route, roles, scopes, *body in ROUTES:
-            request = route.format(bucket=self.bucket, id=self.id, number=1, job=999, account="unused", name="repair-rate")
+            request = route.format(bucket=self.bucket, id=self.id, number=1, job=999, link="0" * 16, account="unused", name="repair-rate")
             yield route, roles, scopes, holder.api(request, *body)[0]
 
     def try_operations(self, holder):
