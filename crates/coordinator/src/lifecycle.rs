@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledger::{Due, Lifecycle, Prefetch, Result, STRIPES_AT_ONCE, first_with};
+use protocol::catalog::DeleteObjects;
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, idempotency::answer};
@@ -71,6 +72,22 @@ impl Coordinator {
     async fn apply_rules(&self, lifecycle: &Lifecycle, pass: &mut Pass) -> Result<()> {
         let (reader, prefetches) =
             (self.ledger.reader(), || Prefetch::bucket_settings(&lifecycle.bucket));
+        for prefix in lifecycle.expiring_prefixes() {
+            let mut from = Some(vec![]);
+            while let Some(first) = from {
+                let Due { found, next } = reader.due_objects(lifecycle, &prefix, first).await?;
+                for batch in found.chunks(DeleteObjects::MOST_KEYS) {
+                    let (bucket, batch) = (lifecycle.bucket.clone(), batch.to_vec());
+                    self.await_checked_clock(pass).await;
+                    self.check_with_nodes(pass).await?;
+                    gently(
+                        self.prove(prefetches(), |txn| txn.expire_objects(bucket, batch).boxed()),
+                    )
+                    .await?;
+                }
+                from = next;
+            }
+        }
         let mut from = Some(vec![]);
         while let Some(after) = from {
             let Due { found, next } = reader.due_versions(lifecycle, after).await?;

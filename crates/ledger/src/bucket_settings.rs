@@ -89,7 +89,8 @@ impl Txn {
                 let why = format!("a bucket has at most {} lifecycle rules", Rule::MOST);
                 return Err(RpcError::Invalid(why).into());
             }
-            BucketSetting::Lifecycle(_) | BucketSetting::Tags(_) | BucketSetting::Cors(_) => {}
+            BucketSetting::Lifecycle(rules) => Rule::check_known_at(rules, self.fleet().version)?,
+            BucketSetting::Tags(_) | BucketSetting::Cors(_) => {}
         }
         self.apply(Outcome::BucketConfigured { bucket, setting }).await
     }

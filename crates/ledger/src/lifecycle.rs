@@ -6,7 +6,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     MultipartId, VersionId,
-    catalog::{BucketSetting, Clocks, Expect, Multipart, Name, PAGE, Rule, Seniority, VersionName},
+    catalog::{
+        Attributes, BucketSetting, Clocks, Expect, Multipart, Name, Object, PAGE, Rule, Seniority,
+        VersionName,
+    },
 };
 use sqlx::{AssertSqlSafe, FromRow, any::AnyRow, raw_sql};
 
@@ -85,6 +88,19 @@ impl Lifecycle {
         Ok(due)
     }
 
+    /// Those under which a current object may expire. None begins with another.
+    pub fn expiring_prefixes(&self) -> Vec<String> {
+        let rules = self.rules.iter().filter(|it| it.is_enabled && it.current_days.is_some());
+        let mut prefixes = Vec::from_iter(rules.map(|it| it.prefix.clone().unwrap_or_default()));
+        prefixes.sort();
+        prefixes.dedup_by(|later, earlier| later.starts_with(&**earlier));
+        prefixes
+    }
+
+    fn expires(&self, key: &str, value: &(Object, Attributes)) -> bool {
+        self.rules.iter().any(|rule| rule.expires(key, value, self.now))
+    }
+
     fn due_uploads(&self, rows: Vec<UploadRow>) -> Result<Vec<(MultipartId, usize)>> {
         let mut due = vec![];
         for (_, body, touched_ms, stripes) in rows {
@@ -146,6 +162,27 @@ impl Reader {
         Ok(Due { found: lifecycle.due_versions(rows)?, next })
     }
 
+    /// The keys whose current objects are due. A page begins with the path `from`.
+    pub async fn due_objects(
+        &self,
+        lifecycle: &Lifecycle,
+        prefix: &str,
+        from: Vec<u8>,
+    ) -> Result<Due<String>> {
+        let select = "SELECT path, CAST(body || attributes AS BYTEA) FROM objects
+                      WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3";
+        let first = path(&lifecycle.bucket, prefix);
+        let select = sql!(select, from.max(first.clone()), beyond(&first), PAGE as i64);
+        let (rows, mut found): (Vec<(Vec<u8>, Vec<u8>)>, _) = (self.rows(select).await?, vec![]);
+        for (path, value) in &rows {
+            let key = String::from_utf8_lossy(&path[lifecycle.bucket.len() + 1..]);
+            if lifecycle.expires(&key, &decode(value)?) {
+                found.push(key.into());
+            }
+        }
+        Ok(Due { found, next: rows.get(PAGE - 1).map(|row| [&row.0[..], &[0]].concat()) })
+    }
+
     /// Each with its number of stripes.
     pub async fn due_uploads(
         &self,
@@ -182,6 +219,23 @@ impl Txn {
         let rows = Vec::from_iter(self.db.exchange(selects).await?.into_iter().flatten());
         for (name, id) in lifecycle.due_versions(parse(&rows)?)? {
             self.delete_version(&name, VersionName::Id(id), &Expect::Anything, false).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes those of a bucket's keys whose objects are still due. To remove the version would uncover the one before.
+    pub async fn expire_objects(&mut self, bucket: String, keys: Vec<String>) -> Result<()> {
+        let lifecycle = self.lifecycle(bucket.clone()).await?;
+        let names =
+            Vec::from_iter(keys.into_iter().map(|key| Name { bucket: bucket.clone(), key }));
+        for name in &names {
+            self.db.declare(Prefetch::to_find(name, None));
+            self.db.declare([Prefetch::kept(name, Some(VersionName::Null))]);
+        }
+        for name in &names {
+            if self.object(name).await?.is_some_and(|it| lifecycle.expires(&name.key, &it)) {
+                self.unname(name, true).await?;
+            }
         }
         Ok(())
     }

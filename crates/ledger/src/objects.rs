@@ -202,11 +202,16 @@ impl Txn {
 
     /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<Deletion> {
+        self.unname(name, false).await
+    }
+
+    pub(crate) async fn unname(&mut self, name: &Name, is_expiry: bool) -> Result<Deletion> {
         let (versioning, newest) =
             (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
         let marker = (versioning != Versioning::Off)
             .then(|| DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled()));
         let removal = self.covering(name, Reason::Deleted, None).await?;
+        let removal = removal.map(|it| Removal { is_expiry, ..it });
         self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;
         Ok(Deletion { marker: marker.map(|marker| marker.name()) })
     }

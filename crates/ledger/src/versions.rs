@@ -81,6 +81,7 @@ impl Txn {
             hidden_ms: None,
             follows: None,
             drops_covered: false,
+            is_expiry: false,
         }))
     }
 

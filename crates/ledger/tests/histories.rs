@@ -32,6 +32,7 @@ on_both_databases!(
     a_row_from_a_fast_clock_misleads_no_search_by_time,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
+    an_objects_days_begin_anew_whenever_it_becomes_current,
 );
 
 const BLOB: ContentId = ContentId([7; 32]);
@@ -541,6 +542,45 @@ async fn an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone(db
             assert_eq!(due.found.len(), expected, "{edits} on day {day}");
         }
     }
+}
+
+async fn an_objects_days_begin_anew_whenever_it_becomes_current(db: &Scratch) {
+    let ledger = open(db).await;
+    run(&ledger, |txn| {
+        txn.fleet_mut().version = protocol::ClusterVersion::newest();
+        async { Ok(()) }.boxed()
+    })
+    .await;
+    let key = Key::new(&ledger, "reels").await;
+    let pass_a_week =
+        || db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", (7 * DAY).as_millis()));
+    let age_in_days = || {
+        let name = key.name.clone();
+        run(&ledger, move |txn| {
+            Box::pin(async move {
+                let arrival = txn.object(&name).await?.unwrap().0.arrival();
+                Ok((txn.now() - arrival.ledger).as_secs() / DAY.as_secs())
+            })
+        })
+    };
+    play(&key, "ada", "E 0").await;
+    for edits in ["1", "^0", "- ^0"] {
+        pass_a_week();
+        assert_eq!(age_in_days().await, 7);
+        play(&key, "ada", edits).await;
+        assert_eq!(age_in_days().await, 0, "{edits}");
+    }
+    pass_a_week();
+    play(&key, "ada", "-").await;
+    key.edit(None, key.to_restore(&all()).await.unwrap()).await;
+    assert_eq!(age_in_days().await, 0);
+
+    // The transaction judges anew what was found without the lock.
+    let rule = Rule { is_enabled: true, current_days: Some(1), ..Rule::default() };
+    run(&ledger, |txn| txn.configure_bucket("reels", BucketSetting::Lifecycle(vec![rule])).boxed())
+        .await;
+    run(&ledger, |txn| txn.expire_objects("reels".into(), vec!["master".into()]).boxed()).await;
+    assert_eq!(age_in_days().await, 0);
 }
 
 async fn other_bytes_get_no_older_date_though_the_last_value_is_forgotten(db: &Scratch) {

@@ -197,17 +197,22 @@ fn undoes(outcome: &Outcome) -> Vec<Subject> {
     let is_a_change = !matches!(outcome, Outcome::Unchanged { .. });
     let Some((whole, part)) = subject(outcome).filter(|_| is_a_change) else { return vec![] };
     // Those may have been changed just so that the version is kept.
-    let setting = match outcome {
-        Outcome::VersionRemoved { .. } => Some(BucketSetting::LIFECYCLE),
-        _ => replaces_null_version(outcome).then_some(BucketSetting::VERSIONING),
+    let settings = match outcome {
+        Outcome::VersionRemoved { .. } => [Some(BucketSetting::LIFECYCLE), None],
+        _ => [
+            matches!(outcome, Outcome::Unnamed { removal: Some(it), .. } if it.is_expiry)
+                .then_some(BucketSetting::LIFECYCLE),
+            replaces_null_version(outcome).then_some(BucketSetting::VERSIONING),
+        ],
     };
     let whole = match whole {
         Whole::Held(blob) => Whole::Dropped(blob),
         Whole::Dropped(blob) => Whole::Held(blob),
         same => same,
     };
-    let setting = setting.map(|it| (whole.clone(), Some(Part::Setting(it))));
-    [(whole, part)].into_iter().chain(setting).collect()
+    let settings =
+        settings.into_iter().flatten().map(|it| (whole.clone(), Some(Part::Setting(it))));
+    [(whole.clone(), part)].into_iter().chain(settings).collect()
 }
 
 fn edits_of(row: &Row) -> impl Iterator<Item = (EditId, &Outcome)> {

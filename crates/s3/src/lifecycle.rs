@@ -60,6 +60,12 @@ impl Archive {
         if BTreeSet::from_iter(rules.iter().map(|rule| &rule.id)).len() < rules.len() {
             fail!(InvalidArgument, "two rules have the same ID");
         }
+        if Rule::check_known_at(&rules, self.client.view()?.fleet.version).is_err() {
+            let version = self.client.refresh_view().await?.fleet.version;
+            if let Err(why) = Rule::check_known_at(&rules, version) {
+                fail!(NotImplemented, "{why}");
+            }
+        }
         let output = PutBucketLifecycleConfigurationOutput {
             transition_default_minimum_object_size: size_setting(&rules),
         };
@@ -79,8 +85,11 @@ fn parse(given: LifecycleRule) -> Result<Rule> {
     let LifecycleExpiration { date, days, expired_object_delete_marker } =
         given.expiration.unwrap_or_default();
     let moves = given.transitions.is_some() || given.noncurrent_version_transitions.is_some();
-    if date.is_some() || days.is_some() || moves {
-        fail!(NotImplemented, "no rule can expire a current object, or change a storage class");
+    if date.is_some() || moves {
+        fail!(NotImplemented, "no rule can expire objects at a date, or change a storage class");
+    }
+    if days.is_some() && expired_object_delete_marker == Some(true) {
+        fail!(MalformedXML, "an expiration has days or removes delete markers, but not both");
     }
     let is_enabled = match given.status.as_str() {
         ExpirationStatus::ENABLED => true,
@@ -99,6 +108,7 @@ fn parse(given: LifecycleRule) -> Result<Rule> {
     let rule = Rule {
         id: id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>())),
         is_enabled,
+        current_days: days.map(|days| positive(Some(days))).transpose()?,
         noncurrent_days: versions.map(|it| positive(it.noncurrent_days)).transpose()?,
         newer_versions: newer.map(|count| positive(Some(count))).transpose()?,
         removes_lone_markers: expired_object_delete_marker,
@@ -153,7 +163,8 @@ fn check(rule: &Rule) -> Result<()> {
         fail!(InvalidArgument, "a rule spares {} versions at most", Rule::MOST_NEWER_VERSIONS);
     }
     let is_about_others = rule.upload_days.is_some() || rule.removes_lone_markers == Some(true);
-    if !is_about_others && rule.noncurrent_days.is_none() && rule.removes_lone_markers.is_none() {
+    let days = rule.current_days.or(rule.noncurrent_days);
+    if !is_about_others && days.is_none() && rule.removes_lone_markers.is_none() {
         fail!(InvalidRequest, "a rule needs an action");
     }
     let has_size = rule.larger_than.or(rule.smaller_than).is_some();
@@ -177,10 +188,12 @@ fn show(rule: Rule) -> LifecycleRule {
                 newer_noncurrent_versions: rule.newer_versions.map(|count| count as i32),
             }
         }),
-        expiration: rule.removes_lone_markers.map(|it| LifecycleExpiration {
-            expired_object_delete_marker: Some(it),
-            ..Default::default()
-        }),
+        expiration: Some(LifecycleExpiration {
+            expired_object_delete_marker: rule.removes_lone_markers,
+            days: rule.current_days.map(|days| days as i32),
+            date: None,
+        })
+        .filter(|it| *it != LifecycleExpiration::default()),
         abort_incomplete_multipart_upload: rule.upload_days.map(|days| {
             AbortIncompleteMultipartUpload { days_after_initiation: Some(days as i32) }
         }),

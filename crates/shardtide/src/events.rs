@@ -120,7 +120,8 @@ fn describe(event: &Event) -> String {
         }
         _ => what,
     };
-    let is_expiry = event.what == EventKind::DeleteVersion && event.request.is_none();
+    let is_expiry = matches!(event.what, EventKind::Delete | EventKind::DeleteVersion)
+        && event.request.is_none();
     let by = event.by.as_deref().unwrap_or(if is_expiry {
         "a lifecycle rule"
     } else {

@@ -1,11 +1,11 @@
-//! S3's lifecycle rules, for noncurrent versions and unfinished uploads. None removes a current object.
+//! S3's lifecycle rules, for current objects, noncurrent versions and unfinished uploads.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, Clocks, DAY, Tags, Version};
-use crate::fixity::Date;
+use super::{Attributes, Clocks, DAY, Object, Tags, Version};
+use crate::{ClusterVersion, RpcError, fixity::Date, rights::require_version_13};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rule {
@@ -26,6 +26,9 @@ pub struct Rule {
     /// A setting of S3's for changes of storage class, which is kept only to be read back.
     #[serde(default)]
     pub size_varies_by_class: bool,
+    /// A key's current object is deleted after so many. From version 13.
+    #[serde(default)]
+    pub current_days: Option<u32>,
 }
 
 /// Where a version stands among its key's.
@@ -48,6 +51,14 @@ impl Rule {
     /// As in S3.
     pub const MOST_NEWER_VERSIONS: u32 = 100;
 
+    /// An older program would drop the days, and keep the rest of the rule.
+    pub fn check_known_at(rules: &[Rule], version: ClusterVersion) -> Result<(), RpcError> {
+        match rules.iter().any(|it| it.current_days.is_some()) {
+            true => require_version_13(version, "a rule that expires current objects"),
+            false => Ok(()),
+        }
+    }
+
     fn covers(&self, key: &str) -> bool {
         self.is_enabled && key.starts_with(self.prefix.as_deref().unwrap_or_default())
     }
@@ -69,8 +80,26 @@ impl Rule {
                     && have_passed(self.noncurrent_days, since, now)
             }
         };
-        is_due
-            && self.covers(key)
+        is_due && self.selects(key, size, attributes, now)
+    }
+
+    /// Whether it deletes a key that has this object. The days count from when that became current here, and
+    /// not from its date, which a mirror copies and an undelete keeps. Both clocks must have seen them pass.
+    pub fn expires(
+        &self,
+        key: &str,
+        (object, attributes): &(Object, Attributes),
+        now: Clocks,
+    ) -> bool {
+        let Clocks { date: Date(ms), ledger } = object.arrival();
+        let by_date = Clocks { ledger: Duration::from_millis(now.date.0), ..now };
+        have_passed(self.current_days, ledger, now)
+            && have_passed(self.current_days, Duration::from_millis(ms), by_date)
+            && self.selects(key, object.size, attributes, now)
+    }
+
+    fn selects(&self, key: &str, size: u64, attributes: &Attributes, now: Clocks) -> bool {
+        self.covers(key)
             && self.tags.iter().all(|(name, value)| attributes.tags.get(name) == Some(value))
             && self.larger_than.is_none_or(|least| size > least)
             && self.smaller_than.is_none_or(|most| size < most)
@@ -93,6 +122,24 @@ fn have_passed(days: Option<u32>, since: Duration, now: Clocks) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_current_object_expires_only_by_both_clocks_and_never_under_a_lock() {
+        let rule = Rule { is_enabled: true, current_days: Some(3), ..Rule::default() };
+        let (checksum, multipart, named, began_in, etag) = Default::default();
+        let (blob, modified) = (crate::ContentId([1; 32]), std::time::UNIX_EPOCH);
+        let object = Object { blob, size: 1, etag, checksum, modified, multipart, named, began_in };
+        let object = object.after(None, modified + 100 * DAY, None).current_by(10 * DAY);
+        let mut value = (object, Attributes::default());
+        let at = |date: u32, ledger| Clocks {
+            date: (modified + date * DAY).into(),
+            ledger: ledger * DAY,
+        };
+        let moments = [at(103, 13), at(102, 999), at(999, 12)];
+        assert_eq!(moments.map(|now| rule.expires("a", &value, now)), [true, false, false]);
+        value.1.lock.legal_hold = Some(true);
+        assert!(!rule.expires("a", &value, at(999, 999)));
+    }
 
     #[test]
     fn days_end_at_the_next_midnight_and_no_date_shortens_them() {

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Comeback, ObjectLock, Overwrite, PartLayout, Tags, Undoing};
+use super::{Clocks, Comeback, ObjectLock, Overwrite, PartLayout, Tags, Undoing};
 use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub struct Named {
     /// The one that is [charged](crate::usage::Payer) for it. From version 13.
     #[serde(default)]
     pub group: Option<String>,
+    /// The ledger's time when it became current, or when a rebuild replayed that. From version 13.
+    #[serde(default)]
+    pub current_since: Option<Duration>,
 }
 
 impl Named {
@@ -91,6 +94,7 @@ impl Named {
             overwrite,
             came_by,
             group: None,
+            current_since: None,
         }
     }
 }
@@ -114,6 +118,20 @@ impl Object {
     pub fn charged_to(mut self, group: Option<String>) -> Object {
         self.named_mut().group = group;
         self
+    }
+
+    /// It is current at this time of the ledger's, and may have been so before.
+    pub fn current_by(mut self, now: Duration) -> Object {
+        let since = &mut self.named_mut().current_since;
+        *since = Some(since.unwrap_or(now).min(now));
+        self
+    }
+
+    /// When it became current. One from before version 13 counts as being as old as the ledger's clock.
+    pub fn arrival(&self) -> Clocks {
+        let date = self.comeback().map_or(self.written_at().into(), |it| it.action.at);
+        let ledger = self.named.as_ref().and_then(|it| it.current_since).unwrap_or_default();
+        Clocks { date, ledger }
     }
 
     pub(super) fn named_mut(&mut self) -> &mut Named {

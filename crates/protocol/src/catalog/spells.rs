@@ -111,6 +111,7 @@ impl Object {
         if comeback.is_some() || self.named.is_some() {
             let named = self.named_mut();
             (named.comeback, named.undoing) = (comeback.map(Box::new), None);
+            named.current_since = None;
         }
         self
     }

@@ -90,6 +90,9 @@ pub struct Removal {
     /// key after all. From version 13.
     #[serde(default)]
     pub drops_covered: bool,
+    /// A lifecycle rule has deleted the key. From version 13.
+    #[serde(default)]
+    pub is_expiry: bool,
 }
 
 impl Grant {

@@ -91,6 +91,10 @@ enum Edit {
     Grace(u64),
     Turn(Versioning),
     Rules(u32),
+    /// A rule by which every current object is due.
+    RuleToExpire,
+    /// That rule's work, if it stands.
+    Expire(&'static str),
     /// These four do nothing if there is no such version.
     RemoveNewest(&'static str),
     RemoveNull(&'static str),
@@ -185,6 +189,11 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 .set_quota(protocol::usage::SetQuota { account: "reels".parse().unwrap(), quota })?
         }
         Count(rows) => _ = txn.count_usage(rows).await?,
+        RuleToExpire => {
+            let rule = Rule { is_enabled: true, current_days: Some(0), ..Rule::default() };
+            txn.configure_bucket("reels", BucketSetting::Lifecycle(vec![rule])).await?
+        }
+        Expire(key) => txn.expire_objects("reels".into(), vec![key.into()]).await?,
         CountAgain => txn.count_again(),
         Trust(seconds) => {
             use protocol::sign_on::{IssuerSettings, SetIssuer};

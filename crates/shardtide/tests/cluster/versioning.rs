@@ -113,6 +113,50 @@ for own in {'ObjectLockMode': 'COMPLIANCE', 'ObjectLockRetainUntilDate': now + t
 }
 
 #[test]
+fn a_rule_deletes_old_keys_and_uncovers_no_draft_and_can_be_undone() {
+    let fill = "s3.create_bucket(Bucket='plain')
+s3.create_bucket(Bucket='vault', ObjectLockEnabledForBucket=True)
+rules = [{'Status': 'Enabled', 'Filter': {'Prefix': it}, 'Expiration': {'Days': days}} for it, days in [('day/', 1), ('month/', 30)]]
+for bucket in 'plain', 'vault':
+    for key in 'day/', 'day/again', 'day/new', 'kept', 'month/a':
+        for body in 'draft', 'cut':
+            s3.put_object(Bucket=bucket, Key=key, Body=body)
+    s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={'Rules': rules})
+s3.put_object(Bucket='vault', Key='day/held', ObjectLockLegalHoldStatus='ON')";
+    let list = "for bucket in 'plain', 'vault':
+    print(*(it['Key'] for it in s3.list_objects_v2(Bucket=bucket)['Contents']))";
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+    boto3(&cluster, fill);
+    cluster.kill(&cluster.names());
+    cluster.names().iter().for_each(|name| cluster.shift_clock(name, "+3d"));
+    let later = |code: &str| {
+        let head = "import boto3, botocore.config as it
+s3 = boto3.client('s3', config=it.Config(retries={'total_max_attempts': 20}))";
+        shell(
+            &cluster,
+            &format!(
+                "FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f +3d python3 -B - <<'END'\n{head}\n{code}\nEND"
+            ),
+        )
+    };
+    cluster.operate("ls s3://plain").ok();
+    later(
+        "for bucket in 'plain', 'vault': s3.put_object(Bucket=bucket, Key='day/new', Body='new')",
+    );
+    db.execute("UPDATE head SET clock_ms = clock_ms + 3 * 86400000");
+    let left = "day/new kept month/a\nday/held day/new kept month/a\n";
+    eventually("the rules have been applied", || later(list) == left);
+    let events = cluster.operate("events s3://vault/day/again").ok();
+    assert!(events.lines().last().unwrap().contains(r#""by":null,"what":"delete""#), "{events}");
+    cluster.operate("undelete s3://plain/day/again --yes").ok();
+    assert_eq!(
+        later("print(s3.get_object(Bucket='plain', Key='day/again')['Body'].read())"),
+        "b'cut'\n"
+    );
+}
+
+#[test]
 fn rules_remove_what_is_due_and_nothing_else_and_can_be_undone() {
     let fill = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
 put = lambda key, body, **more: s3.put_object(Bucket='reels', Key=key, Body=body, **more)

@@ -430,11 +430,14 @@ class Rules(Case):
         uploads = {"AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2}}
         both = {"Prefix": "a", "Tags": tags(a="1", b="2"), "ObjectSizeGreaterThan": 1, "ObjectSizeLessThan": 9}
         rules = [old | {"Filter": it} for it in ({}, {"Prefix": ""}, {"Tag": tags(a="1")[0]}, {"And": both})]
-        rules += [{"Status": "Disabled", "Prefix": "b", "Expiration": {"ExpiredObjectDeleteMarker": True}} | uploads] * 96
+        rules += [{"Status": "Disabled", "Prefix": "b", "Expiration": {"ExpiredObjectDeleteMarker": True}} | uploads] * 95
+        rules += [{"Status": "Enabled", "Filter": {"And": both}, "Expiration": {"Days": 30}}]
         rules = [rule | {"ID": str(nth)} for nth, rule in enumerate(rules)]
         self.set(*rules)
         for code, more in [
-            ("NotImplemented", {"Expiration": {"Days": 1}}),
+            ("NotImplemented", {"Expiration": {"Date": "2040-01-01"}}),
+            ("InvalidArgument", {"Expiration": {"Days": 0}}),
+            ("MalformedXML", {"Expiration": {"Days": 1, "ExpiredObjectDeleteMarker": True}}),
             ("NotImplemented", {"Transitions": [{"Days": 1, "StorageClass": "GLACIER"}]}),
             ("MalformedXML", {"Status": "enabled"}),
             ("MalformedXML", {"Filter": {"Prefix": "a", "ObjectSizeLessThan": 9}}),

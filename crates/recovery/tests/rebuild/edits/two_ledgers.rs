@@ -181,6 +181,20 @@ async fn if_both_copies_have_confirmed_the_later_edit_stands_and_the_bucket_keep
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stale_copys_expiry_gives_way_to_its_rules_withdrawal() {
+    for setup in [&[][..], &LOCKING] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start_upgraded(&db).await;
+        rig.confirm(&[setup, &[Put("a", 0), Put("b", 1), RuleToExpire, Expire("b")]].concat())
+            .await;
+        let [_, confirmed, rebuilt] =
+            rig.fork_and_rebuild(&[Rules(3)], &[Expire("a")], Source::StaleCopy).await;
+        assert_eq!(rebuilt, confirmed);
+        rig.assert_names(&[("a", Some(0)), ("b", None)]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests() {
     let versions: [fn(&mut protocol::fleet::Fleet); 2] =
         [|it| it.version = ClusterVersion::oldest(), |it| it.version = ClusterVersion::newest()];
