@@ -11,8 +11,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [tests/regression](../../tests/regression) that is expected to show it** | | |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
-| [quota-1](quota-1.md) | open | A quota refuses a vendor's rerun of a saved put | `scripts/repros quota-1` | |
-| [quota-2](quota-2.md) | open | A quota refuses a new cut that fits, and keeps its parts | `scripts/repros quota-2` | |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [sign-on-1](sign-on-1.md) | open | An old ID token gives back a group that was taken away | `scripts/repros sign-on-1` | |
 | [sign-on-2](sign-on-2.md) | open | A transfer outlives a session that a new client has ended | `scripts/repros sign-on-2` | |
@@ -338,6 +336,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [quota-1](quota-1.md) | fixed | A quota refuses a vendor's rerun of a saved put | `test_the_parts_of_a_put_need_only_the_room_that_it_will_add` | none |
+| [quota-2](quota-2.md) | fixed | A quota refuses a new cut that fits, and keeps its parts | `test_the_parts_of_a_put_need_only_the_room_that_it_will_add` | none |
 | [C6](C6.md) | fixed | A fleet with saturated processors collapsed | `a_flood_costs_little_throughput_no_read_and_nothing_afterwards` | a change on such processors may still be late |
 | [zeroed-files](zeroed-files.md) | fixed | To heal 10 MB of zeros took 200,000 requests of the disk | `healing_confirms_no_zeros_again_and_again` | fewer probes with a short `--dead-after` |
 | [zeroes-1](zeroes-1.md) | fixed | Zeros that had once been confirmed counted as damage while the whole disk gave zeros | `zeros_that_were_a_lie_are_confirmed_again_the_next_time` | none |

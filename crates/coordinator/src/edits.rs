@@ -647,7 +647,7 @@ impl Decide for AddPart {
         if self.is_refused_copy() {
             return Err(CatalogError::NoSuchPart.into());
         }
-        let charge = txn.admit_part(&upload, &self.part).await?;
+        let charge = txn.admit_part(&upload, &self.part, self.meant_for.as_ref()).await?;
         // Should a check below fail, these are the upload's, like the others.
         let uncertified = self.uncertified.iter().map(Arc::as_ref).collect();
         certify_all(txn, uncertified).await?.map_err(CatalogError::Retry)?;

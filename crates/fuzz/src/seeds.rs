@@ -637,6 +637,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
             stripes: vec![],
             copy_of: None,
             uncertified: vec![certify().into()],
+            meant_for: None,
         }),
         spell(b'c', GetReferences(BLOB)),
         spell(b'c', ListBlobs { holder: Some("x".into()), after: Some(BLOB) }),

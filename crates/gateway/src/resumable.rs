@@ -13,7 +13,7 @@ use axum::{
 use client::{Client, MemoryPermit};
 use protocol::{
     Cause, ContentId, MultipartId, Stripe,
-    catalog::{CatalogError, CheckDurable, Multipart, Part, SavedPart},
+    catalog::{CatalogError, CheckDurable, Destination, Multipart, Name, Part, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -43,7 +43,9 @@ pub fn upload_of(adder: &Adder, blob: ContentId) -> MultipartId {
 #[utoipa::path(
     put, path = "/v1/uploads/{id}/parts/{number}",
     params(("id" = ContentId, Path), ("number" = u32, Path),
-        ("Shardtide-Offset" = Option<u64>, Header, description = "Where in the blob it will lie")),
+        ("Shardtide-Offset" = Option<u64>, Header, description = "Where in the blob it will lie"),
+        ("Shardtide-Destination" = Option<String>, Header,
+            description = "The `BUCKET/KEY` that the blob is to get, percent-encoded. Quotas then allow for what it will replace")),
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 204, description = "It is kept until the upload ends or expires")),
 )]
@@ -54,6 +56,7 @@ pub async fn save_part(
     mut incoming: Incoming,
 ) -> Result<StatusCode, Problem> {
     let gateway = adder.any_scope();
+    let meant_for = Destination { blob: id, name: destination_in(&headers)? };
     let (id, size) = (upload_of(&adder, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
     let offset = headers.get(Multipart::OFFSET_HEADER).map(|it| {
@@ -77,11 +80,21 @@ pub async fn save_part(
     };
     gateway.client.begin_multipart_for_part(upload).await?;
     let mut part = gateway.client.upload_part_at(id, number, size, offset).await?;
+    part.meant_for = Some(meant_for);
     while let Some(bytes) = part.wait_for(incoming.next()).await?? {
         part.write(bytes).await?;
     }
     part.finish(None, None).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn destination_in(headers: &HeaderMap) -> Result<Option<Name>, Problem> {
+    let Some(given) = headers.get(Multipart::DESTINATION_HEADER) else { return Ok(None) };
+    let text = percent_encoding::percent_decode(given.as_bytes()).decode_utf8().unwrap_or_default();
+    let wrong =
+        || Problem::new(StatusCode::BAD_REQUEST, "Shardtide-Destination must be BUCKET/KEY");
+    let (bucket, key) = text.split_once('/').ok_or_else(wrong)?;
+    Ok(Some(s3::validation::name(bucket, key)?))
 }
 
 /// See which parts of a blob this token has saved

@@ -54,6 +54,9 @@ pub enum Command {
     Rm {
         #[command(flatten)]
         whose: Whose,
+        /// Instead drop the parts that an interrupted `put` of yours has left
+        #[arg(long, conflicts_with_all = ["holder", "all"])]
+        unfinished: bool,
         #[command(flatten)]
         blobs: Blobs,
     },
@@ -104,7 +107,18 @@ impl Command {
                 list(&cluster.open()?, &whose, output).await
             }
             Command::Stat { blobs, output, cluster } => stat(&cluster.open()?, blobs, output).await,
-            Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
+            Command::Rm { unfinished: true, blobs: Blobs { ids, output, cluster }, .. } => {
+                let api = cluster.open()?;
+                for id in ids {
+                    let path = format!("/v1/uploads/{id}");
+                    api.attempt(async |to| to.send(to.request(Method::DELETE, &path)).await)
+                        .await?;
+                    output
+                        .show(&serde_json::json!({"id": id}), format!("{id} has no parts left."))?;
+                }
+                Ok(())
+            }
+            Command::Rm { whose, blobs, .. } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
             Command::Retention { grace, abandon_after, output, cluster } => {
                 let api = cluster.open()?;

@@ -192,7 +192,15 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
         let (upload, stripes) = (certify.upload, vec![stripe]);
         let mut add = begin(
             &a,
-            AddPart { multipart: id, part, upload, stripes, copy_of: None, uncertified: vec![] },
+            AddPart {
+                multipart: id,
+                part,
+                upload,
+                stripes,
+                copy_of: None,
+                uncertified: vec![],
+                meant_for: None,
+            },
         )
         .await;
         let attempt = Some(Attempt { call: [1; 32], number, request: number.into() });

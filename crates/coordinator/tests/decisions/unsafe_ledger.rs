@@ -34,6 +34,7 @@ async fn uploads_that_are_under_way_are_not_confirmed_once_fsync_is_off() {
     let (modified, subtrees) = (UNIX_EPOCH, SubtreeHasher::new(0, 0).finish());
     let part = AddPart {
         uncertified: vec![],
+        meant_for: None,
         multipart: MultipartId([1; 16]),
         part: Part {
             number: 1,

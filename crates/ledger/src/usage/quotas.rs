@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use protocol::{
     ClusterVersion, ContentId, MultipartId, Right,
-    catalog::{Multipart, Name, Part, VersionName},
+    catalog::{CatalogError, Destination, Multipart, Name, Part, VersionName},
     usage::{Account, Charge, Payer, State, Usage},
 };
 
@@ -125,6 +125,7 @@ impl Txn {
         &mut self,
         upload: &Multipart,
         part: &Part,
+        meant_for: Option<&Destination>,
     ) -> Result<Option<UploadCharge>> {
         if self.fleet().version < ClusterVersion::V13 {
             return Ok(None);
@@ -143,7 +144,39 @@ impl Txn {
         };
         let freed = Vec::from_iter(old.map(|it| -it.charge()));
         let charges = |it: Payer| [&freed[..], &[it.charge(State::Unfinished, bytes)]].concat();
-        Ok(Some(UploadCharge { payer: self.admit(name, &presumed, charges).await?, bytes }))
+        let payer = match (self.admit(name, &presumed, &charges).await, meant_for) {
+            // Only now, since it takes another round trip.
+            (Err(Error::Denied(CatalogError::OverQuota(_))), Some(it)) if name.is_none() => {
+                let presumed = self.given_way_to(it).await?;
+                self.admit(None, &presumed, &charges).await?
+            }
+            (payer, _) => payer?,
+        };
+        Ok(Some(UploadCharge { payer, bytes }))
+    }
+
+    /// What an upload with no name will take the place of. Each is allowed only its own, beside all other
+    /// uploads' parts, so a false claim gains no more than one object's room, and only until the upload ends.
+    async fn given_way_to(
+        &mut self,
+        Destination { blob, name }: &Destination,
+    ) -> Result<Vec<Charge>> {
+        let Some(name) = name else {
+            let Some(holder) = self.actor_name() else { return Ok(vec![]) };
+            let held = self.holding(*blob, &holder, false).await?.held;
+            return Ok(Vec::from_iter(held.map(|it| -it.charge(&holder, State::Current))));
+        };
+        let [may_add, may_overwrite] = [Right::Add, Right::Write]
+            .map(|right| self.actor_is(|it| it.covers(right, &name.bucket, &name.key)));
+        if may_overwrite {
+            return self.displaced(name).await;
+        }
+        // A token that can't overwrite adds nothing by putting the value that a key has.
+        let same = self.object(name).await?.filter(|(it, _)| may_add && it.blob == *blob);
+        let charge = |(it, _): (protocol::catalog::Object, _)| {
+            -Payer::of(&name.bucket, &it).charge(State::Current, it.size)
+        };
+        Ok(Vec::from_iter(same.map(charge)))
     }
 
     pub async fn admit_undelete(&mut self, name: &Name) -> Result<()> {

@@ -503,6 +503,17 @@ pub struct AddPart {
     /// Those of the stripes that may have yet to be certified. Only from cluster version 13.
     #[serde(default)]
     pub uncertified: Vec<Arc<Certify>>,
+    /// For an upload that has no name of its own.
+    #[serde(default)]
+    pub meant_for: Option<Destination>,
+}
+
+/// What an upload's sender says that it will become. Only quotas go by that, to allow for what it will replace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Destination {
+    pub blob: ContentId,
+    /// With none, it is to be held.
+    pub name: Option<Name>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,6 +51,7 @@ impl AddPart {
             stripes: vec![],
             copy_of: Some(source),
             uncertified: vec![],
+            meant_for: None,
         }
     }
 

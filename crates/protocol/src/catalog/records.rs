@@ -225,6 +225,8 @@ impl Multipart {
     pub const PART_SIZE_HEADER: &str = "shardtide-part-size";
     /// Says where in its blob a part will lie.
     pub const OFFSET_HEADER: &str = "shardtide-offset";
+    /// Gives the `BUCKET/KEY` that its blob is to get, percent-encoded.
+    pub const DESTINATION_HEADER: &str = "shardtide-destination";
     pub const MOST_PARTS: u32 = 10_000;
     pub const MOST_PART_BYTES: u64 = 5 << 30;
 }

@@ -288,6 +288,7 @@ impl Shared {
                 stripes: vec![stripe.id],
                 copy_of: None,
                 uncertified: vec![],
+                meant_for: None,
             })
             .await?;
         gateway.release(upload);

@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::catalog::{Multipart, SavedPart, Since};
 use reqwest::Method;
 
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     api::{Gateway, exchange, json, success},
-    failure::{is_conflict, is_not_found, later},
+    failure::{is_conflict, is_forbidden, is_not_found, later},
 };
 
 /// So many are ready to go, and the window decides how many do.
@@ -34,7 +35,7 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
     };
     let is_overtaken = |error: &anyhow::Error| is_not_found(error) || is_conflict(error);
     if !outcome.as_ref().is_err_and(is_overtaken) {
-        return outcome;
+        return outcome.map_err(|error| explain_what_stays(upload, error));
     }
     // The upload is over: the same file was being put twice, or it has expired.
     match upload.refer_to(safe_copy(upload.api(), upload.id).await?, began).await? {
@@ -46,12 +47,29 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
     }
 }
 
+fn explain_what_stays(upload: &Upload<'_>, error: anyhow::Error) -> anyhow::Error {
+    let id = upload.id;
+    match is_forbidden(&error) && error.to_string().contains("quota") {
+        true => error.context(format!(
+            "what has been sent stays for a rerun, unless you run `shardtide rm --unfinished {id}`"
+        )),
+        false => error,
+    }
+}
+
 async fn resume(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     let path = format!("/v1/uploads/{}", upload.id);
+    let destination = upload.object.as_ref().map(|(bucket, it)| {
+        utf8_percent_encode(&format!("{}/{}", bucket.name, it.key), NON_ALPHANUMERIC).to_string()
+    });
     let send = async |PlannedPart { number, bytes, is_saved, can_shrink }| {
         let (path, offset) = (format!("{path}/parts/{number}"), bytes.start);
-        let request =
-            |to: &Gateway| to.request(Method::PUT, &path).header(Multipart::OFFSET_HEADER, offset);
+        let request = |to: &Gateway| {
+            let request = to.request(Method::PUT, &path).header(Multipart::OFFSET_HEADER, offset);
+            destination
+                .iter()
+                .fold(request, |it, name| it.header(Multipart::DESTINATION_HEADER, name))
+        };
         match is_saved {
             true => upload.meter.add(bytes.end - offset),
             false => _ = upload.send(bytes, can_shrink, request).await?,

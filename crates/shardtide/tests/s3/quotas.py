@@ -133,6 +133,25 @@ class Quotas(Case):
             self.assertEqual(ada.api(f"PUT /v1/blobs/{b3sum(blob)}/hold")[0], 200)
         self.assertEqual(usage(f"token:{ada.name}"), {"current": (2, 200)})
 
+    def test_the_parts_of_a_put_need_only_the_room_that_it_will_add(self):
+        with tempfile.NamedTemporaryFile() as file:
+            def put(holder, *where, is_new=False):
+                if is_new:
+                    file.seek(0)
+                    file.write(os.urandom(25 * MIB))
+                env = os.environ | {"SHARDTIDE_TOKEN": holder.token}
+                return subprocess.run(["shardtide", "put", file.name, *where], env=env, check=False, capture_output=True, text=True)
+
+            for nth, (role, is_named) in enumerate([("upload", True), ("upload", False), ("write", True)]):
+                ada, where = Holder(role, self.bucket), [f"--to=s3://{self.bucket}/é {nth}"] * is_named
+                limit(f"token:{ada.name}", 49 * MIB)
+                for is_new in [True, role == "write"]:
+                    self.assertEqual(put(ada, *where, is_new=is_new).returncode, 0, role)
+            # With no name it replaces nothing.
+            refused = put(ada, is_new=True).stderr
+            ada.run(*refused.split("`")[1].split()[1:])
+        self.assertEqual(usage(f"token:{ada.name}"), {"current": (1, 25 * MIB), "hidden": (1, 25 * MIB)})
+
     def test_a_blob_of_many_stripes_is_judged_by_its_whole_size(self):
         ada = Holder("write")
         limit(f"token:{ada.name}", 40 * MIB)
