@@ -124,6 +124,23 @@ tests:
             exp_annotations:
               summary: An upload has changed in a gateway's memory. Test that machine's memory.
 
+  - name: a mirror falls behind, and another has stopped
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_mirror_lag_seconds{instance="m1"}', values: '1x9 4000+60x30' }
+      - { series: 'up{job="shardtide-mirror", instance="m2"}', values: '1x9 0x30' }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: ShardtideMirrorBehind }
+      - eval_time: 30m
+        alertname: ShardtideMirrorBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: m1 }
+            exp_annotations:
+              summary: The mirror m1 is over an hour behind, or doesn't run. Its log says why.
+          - exp_labels: { severity: warning, instance: m2, job: shardtide-mirror }
+            exp_annotations:
+              summary: The mirror m2 is over an hour behind, or doesn't run. Its log says why.
+
   - name: a gateway can't save its reads
     interval: 1m
     input_series:

@@ -127,6 +127,13 @@ groups:
         annotations:
           summary: An upload has changed in a gateway's memory. Test that machine's memory.
 
+      - alert: ShardtideMirrorBehind
+        expr: shardtide_mirror_lag_seconds > 3600 or up{job="shardtide-mirror"} == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The mirror {{ $labels.instance }} is over an hour behind, or doesn't run. Its log says why.
+
       - alert: ShardtideReadsUnrecorded
         expr: >
           shardtide_reads_failed_saves >= 20

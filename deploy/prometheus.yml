@@ -11,3 +11,5 @@ scrape_configs:
         # tls_config: { ca_file: gateway-authority.pem }
     relabel_configs:
       - { target_label: cluster, replacement: archive }
+  # shardtide mirror --follow --metrics 0.0.0.0:7600
+  # - { job_name: shardtide-mirror, static_configs: [{ targets: [m1:7600] }] }

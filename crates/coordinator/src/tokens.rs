@@ -8,6 +8,7 @@ use protocol::{
     EventCursor, RpcError,
     catalog::{Edit, Idempotent},
     links::RevokeLink,
+    mirrored::{MirrorAccess, Mirrored},
     rights::{EditToken, GetUses, NoteUses, SetGroup, require_version_13},
     sign_on::{SetIssuer, SignIn},
     to_coordinator::{GrantToken, RevokeToken},
@@ -30,6 +31,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(|me, call| me.obey(call, |txn, it| set_issuer(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| sign_in(txn, it).boxed()))
         .call(|me, call| me.obey(call, |txn, it| revoke_link(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| mirror_access(txn, it).boxed()))
         .call(Coordinator::note_uses)
         .call(async |me, GetUses {}| Ok(me.ledger.reader().token_uses().await?))
 }
@@ -72,6 +74,28 @@ async fn revoke(txn: &mut Txn, RevokeToken(name): RevokeToken) -> Result<()> {
 async fn revoke_link(txn: &mut Txn, RevokeLink { link }: RevokeLink) -> Result<()> {
     require_version_13(txn.fleet().version, "revoking a link")?;
     Ok(txn.access_mut().revoke_link(link)?)
+}
+
+async fn mirror_access(txn: &mut Txn, MirrorAccess { entries }: MirrorAccess) -> Result<()> {
+    require_version_13(txn.fleet().version, "mirroring tokens")?;
+    if entries.len() > MirrorAccess::MOST {
+        return Err(RpcError::invalid("those are too many tokens for one transaction").into());
+    }
+    txn.access().check_room()?;
+    let mut free = vec![];
+    for entry in entries {
+        // As with a token that is made here, nobody gets what an earlier one has left under its name.
+        if let Mirrored::Token { token, grant } = &entry
+            && !txn.access().lists(*token)
+            && txn.access().is_news_from_mirror(&entry) == Ok(true)
+            && (txn.has_holds(&grant.name).await? || !txn.disown_multiparts(&grant.name).await?)
+        {
+            continue;
+        }
+        free.push(entry);
+    }
+    free.into_iter().for_each(|it| txn.access_mut().take_from_mirror(it));
+    Ok(())
 }
 
 async fn edit_token(txn: &mut Txn, edit: EditToken) -> Result<()> {

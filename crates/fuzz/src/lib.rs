@@ -38,6 +38,7 @@ macro_rules! each_call {
             coordinator: Idempotent<protocol::sign_on::SetIssuer>, Idempotent<protocol::sign_on::SignIn>;
             coordinator: protocol::plain::TakePlainBlobs, protocol::plain::ReplacePlain;
             coordinator: protocol::reads::SaveReads, protocol::reads::HasReads, protocol::reads::FindReads, Idempotent<protocol::links::RevokeLink>;
+            coordinator: Idempotent<protocol::mirrored::MirrorAccess>;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, IsEtagTaken, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;

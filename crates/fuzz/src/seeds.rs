@@ -475,6 +475,9 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', protocol::reads::HasReads { id: protocol::BatchId([1; 16]) }),
         spell(b'c', protocol::reads::FindReads { under: Some(name()), ..Default::default() }),
         edit(protocol::links::RevokeLink { link: protocol::LinkId([1; 8]) }),
+        edit(protocol::mirrored::MirrorAccess {
+            entries: vec![protocol::mirrored::Mirrored::Revoked { token: TokenHash::of("x") }],
+        }),
         edit(RevokeToken(name())),
         spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),

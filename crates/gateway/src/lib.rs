@@ -17,6 +17,7 @@ mod holds;
 mod json;
 mod linger;
 mod metrics;
+mod mirrored;
 mod object_uploads;
 mod objects;
 mod openapi;
@@ -202,6 +203,8 @@ impl Gateway {
             .routes(routes!(undelete::undelete))
             .routes(routes!(events::events))
             .routes(routes!(reads::reads))
+            .routes(routes!(mirrored::give_access, mirrored::take_access))
+            .routes(routes!(mirrored::give_settings, mirrored::take_settings))
             .routes(routes!(tokens::revoke_link))
             .routes(routes!(resumable::save_part))
             .routes(routes!(resumable::parts, resumable::finish, resumable::abort))

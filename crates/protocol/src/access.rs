@@ -214,7 +214,7 @@ impl Access {
         Ok(())
     }
 
-    pub(crate) fn check_room(&self) -> Result<(), RpcError> {
+    pub fn check_room(&self) -> Result<(), RpcError> {
         let groups = self.groups.iter().map(|(name, it)| name.len() + it.stored_len());
         let quotas = self.quotas.keys().map(|it| it.name.len());
         let bytes =

@@ -225,6 +225,7 @@ audited! {
     SignIn: Grant, |it| format!("login {:?} --subject {:?}{}", it.name, it.subject, each("--group", &it.groups));
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     crate::links::RevokeLink: Revoke, |it| format!("token revoke-link {}", it.link);
+    crate::mirrored::MirrorAccess: Grant, |it| format!("mirror s3://{}", each("--take", &it.entries));
     Advance: Command, |it| [
         "epoch advance".into(),
         option("--from", it.from),

@@ -58,6 +58,8 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
     desk.ask(&Idempotent::new(grant("between"))).await.unwrap();
     overrule(desk, RevokeToken("ada".into()), grant("new")).await;
     overrule(desk, protocol::links::RevokeLink { link: protocol::LinkId::of("") }, rate(5)).await;
+    let entries = vec![protocol::mirrored::Mirrored::Revoked { token: TokenHash::of("theirs") }];
+    overrule(desk, protocol::mirrored::MirrorAccess { entries }, rate(6)).await;
     let group = |permit: &str| SetGroup {
         name: "show".into(),
         permits: permit.parse().ok().map(|it| vec![it]),

@@ -481,6 +481,17 @@ impl About for crate::links::RevokeLink {
     }
 }
 
+impl About for crate::mirrored::MirrorAccess {
+    /// One that comes late can't undo a revocation, but could take back a right that has been given since.
+    fn subjects(&self) -> Subjects {
+        Subjects::named("setting", &["mirrored access"])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
 impl About for EditToken {
     fn subjects(&self) -> Subjects {
         Subjects::named("token", &[&self.name])

@@ -251,6 +251,7 @@ edits! {
     332: ConfigureBucket => (), |_| Sets;
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
     366: crate::links::RevokeLink => (), |_| Revokes;
+    367: crate::mirrored::MirrorAccess => (), |_| Revises;
     451: crate::upgrade::FinishUpgrade => (), |_| Sets;
     470: super::RefuseWrite => super::Refusal, |_| Destroys;
     471: super::ConfirmObject => Object, |_| Destroys;

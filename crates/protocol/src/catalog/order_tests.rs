@@ -3,8 +3,8 @@
 
 use super::*;
 use crate::{
-    fsck::*, links::RevokeLink, rights::*, sign_on::*, to_coordinator::*, upgrade::FinishUpgrade,
-    usage::SetQuota,
+    fsck::*, links::RevokeLink, mirrored::MirrorAccess, rights::*, sign_on::*, to_coordinator::*,
+    upgrade::FinishUpgrade, usage::SetQuota,
 };
 
 pub trait HasRow {
@@ -54,6 +54,7 @@ rows! {
         GrantToken: "a_commands_retry_gets_its_first_answer",
         RevokeToken: "a_commands_retry_gets_its_first_answer",
         RevokeLink: "a_commands_retry_gets_its_first_answer",
+        MirrorAccess: "a_commands_retry_gets_its_first_answer",
         EditToken: "a_commands_retry_gets_its_first_answer",
         SetGroup: "a_commands_retry_gets_its_first_answer",
         SetQuota: "a_commands_retry_gets_its_first_answer",

@@ -66,6 +66,7 @@ permissions! {
     GrantToken: |_, grant| grant.may(Administer);
     RevokeToken: |_, grant| grant.may(Administer);
     crate::links::RevokeLink: |_, grant| grant.may(Administer);
+    crate::mirrored::MirrorAccess: |_, grant| grant.may(Administer);
     EditToken: |_, grant| grant.may(Administer);
     SetQuota: |_, grant| grant.may(Administer);
     SetIssuer: |_, grant| grant.may(Administer);

@@ -32,6 +32,27 @@ pub fn uptime() -> Duration {
 }
 
 impl Meters {
+    /// For one of several buckets. It has its own lag and its own failed keys.
+    pub fn for_part(&self) -> Meters {
+        Meters {
+            inexact_keys: self.inexact_keys.clone(),
+            changes: self.changes.clone(),
+            sent_bytes: self.sent_bytes.clone(),
+            ..Meters::default()
+        }
+    }
+
+    /// The whole lags as far as its worst part, or as its list of them.
+    pub fn sum_up<'a>(&self, listed_at: Option<Duration>, parts: impl Iterator<Item = &'a Meters>) {
+        let (mut in_step_at, mut failed_keys) = (listed_at, 0);
+        for part in parts {
+            in_step_at = in_step_at.min(*part.in_step_at.lock());
+            failed_keys += part.failed_keys.get();
+        }
+        *self.in_step_at.lock() = in_step_at;
+        self.failed_keys.set(failed_keys);
+    }
+
     pub async fn serve(&self, address: SocketAddr) -> Result<()> {
         let (mut registry, lag) =
             (Registry::with_prefix("shardtide_mirror"), Gauge::<f64, AtomicU64>::default());

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod conflicts;
+mod everything;
 mod expired;
 mod history;
 mod key;
@@ -25,7 +26,7 @@ use reqwest::Url;
 use serde_json::json;
 use tokio::time::sleep;
 
-use self::{meters::Meters, rounds::Mirror, sites::Sites};
+use self::{everything::Everything, meters::Meters, rounds::Mirror, sites::Sites};
 use crate::{
     api::Connection,
     bucket::Bucket,
@@ -41,7 +42,8 @@ const RETRY_FOR: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Command {
-    /// The bucket, or only its keys that begin with a prefix
+    /// The bucket, or only its keys that begin with a prefix. `s3://` alone is every bucket, with its
+    /// settings, and the tokens and groups
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     url: String,
     /// The other cluster: a gateway's URL, or several with commas
@@ -85,7 +87,7 @@ impl Command {
             output,
             cluster,
         } = self;
-        let (bucket, prefix) = Bucket::parse(&url)?;
+        let only = (url != "s3://").then(|| Bucket::parse(&url)).transpose()?;
         let to = Connection { endpoint: to, token: to_token, ca_file: to_ca_file };
         let clusters = [cluster.open()?, to.open_from("--to", "SHARDTIDE_TO_TOKEN or --to-token")?];
         let [from, to] =
@@ -94,22 +96,25 @@ impl Command {
         if let Some(address) = metrics {
             meters.serve(address).await?;
         }
-        let sites = Sites { from, to, bucket: &bucket, prefix };
-        let mirror = Mirror {
-            sites,
-            passes_deletions: delete,
-            overwrites: overwrite,
-            follow,
-            window,
-            meters,
-            output,
-        };
-        if follow {
-            return keep_following(&mirror).await;
+        let (passes_deletions, overwrites) = (delete, overwrite);
+        if let Some((bucket, prefix)) = &only {
+            let (sites, window) = (Sites { from, to, bucket, prefix }, &window);
+            let mirror =
+                Mirror { sites, passes_deletions, overwrites, follow, window, meters, output };
+            if follow { keep_following(&mirror).await } else { mirror.once().await }?
+        } else {
+            let all = Everything {
+                from,
+                to,
+                passes_deletions,
+                overwrites,
+                follow,
+                window,
+                meters,
+                output,
+            };
+            if follow { all.keep_following().await } else { all.once().await }?
         }
-        let (mut place, mut failures) = (None, Failures::default());
-        while mirror.round(&mut place, &mut failures).await? {}
-        failures.into_result()?;
         let (changes, bytes) = (meters.changes.get(), meters.sent_bytes.get());
         let is_exact = meters.inexact_keys.get() == 0;
         let verdict = match is_exact {
@@ -121,25 +126,35 @@ impl Command {
     }
 }
 
-async fn keep_following(mirror: &Mirror<'_>) -> Result<()> {
-    let (mut place, mut has_worked, mut last_trouble) = (None, false, None);
-    loop {
-        match mirror.round(&mut place, &mut Failures::default()).await {
-            Ok(has_more) => {
-                (has_worked, last_trouble) = (true, None);
-                if has_more {
-                    continue;
-                }
-            }
-            Err(error) if !has_worked && !may_pass(&error) => return Err(error),
-            // Even a bucket or a token that has gone may come back.
-            Err(error) => {
-                let why = format!("{error:#}");
-                if last_trouble.replace(why.clone()).is_none_or(|last| last != why) {
-                    eprintln!("{why}; trying again");
-                }
-            }
+/// A follower says each trouble once, and goes on. Even a bucket or a token that has gone may come back.
+#[derive(Default)]
+struct Troubles {
+    last: Option<String>,
+}
+
+impl Troubles {
+    /// Says whether there was none.
+    fn report(&mut self, outcome: Result<()>) -> bool {
+        let why = outcome.err().map(|error| format!("{error:#}"));
+        if let Some(why) = why.as_ref().filter(|_| why != self.last) {
+            eprintln!("{why}; trying again");
         }
-        sleep(POLL_EVERY).await;
+        self.last = why;
+        self.last.is_none()
+    }
+}
+
+async fn keep_following(mirror: &Mirror<'_>) -> Result<()> {
+    let (mut place, mut has_worked, mut troubles) = (None, false, Troubles::default());
+    loop {
+        let outcome = match mirror.round(&mut place, &mut Failures::default()).await {
+            Err(error) if !has_worked && !may_pass(&error) => return Err(error),
+            outcome => outcome,
+        };
+        let has_more = matches!(outcome, Ok(true));
+        has_worked |= troubles.report(outcome.map(drop));
+        if !has_more {
+            sleep(POLL_EVERY).await;
+        }
     }
 }

@@ -43,7 +43,7 @@ pub struct Mirror<'a> {
     pub overwrites: bool,
     /// Only then does it keep its checkpoint, and try keys again.
     pub follow: bool,
-    pub window: SendWindow,
+    pub window: &'a SendWindow,
     pub meters: &'a Meters,
     pub output: Output,
 }
@@ -76,9 +76,15 @@ impl Round {
 }
 
 impl Mirror<'_> {
+    pub async fn once(&self) -> Result<()> {
+        let (mut place, mut failures) = (None, Failures::default());
+        while self.round(&mut place, &mut failures).await? {}
+        failures.into_result()
+    }
+
     /// Takes a page of each cluster's events and a page of keys. Says whether there are more.
     pub async fn round(&self, place: &mut Option<Place>, failures: &mut Failures) -> Result<bool> {
-        let Mirror { ref sites, passes_deletions, ref window, meters, output, .. } = *self;
+        let Mirror { ref sites, passes_deletions, window, meters, output, .. } = *self;
         let (Sites { from, to, bucket, prefix }, began) = (sites, uptime());
         let mut buckets = sites.buckets().await?;
         let generations = [&buckets.original, &buckets.copy].map(|it| &it.generation);

@@ -226,3 +226,50 @@ s3.put_object(Bucket='trailers', Key='a', Body='cut', Metadata={'reel': 'A001'})
     );
     shell(&here, &script);
 }
+
+#[test]
+fn one_mirror_copies_every_bucket_with_its_settings_and_the_tokens_follow() {
+    let (from, to) = Cluster::two(SMALL, SMALL);
+    let fill = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
+s3.put_object(Bucket='reels', Key='master', Body='final')
+default = {'ObjectLockEnabled': 'Enabled', 'Rule': {'DefaultRetention': {'Mode': 'GOVERNANCE', 'Days': 2}}}
+s3.put_object_lock_configuration(Bucket='reels', ObjectLockConfiguration=default)
+s3.put_bucket_tagging(Bucket='reels', Tagging={'TagSet': [{'Key': 'show', 'Value': 'a'}]})
+s3.put_bucket_cors(Bucket='reels', CORSConfiguration={'CORSRules': [{'AllowedMethods': ['PUT'], 'AllowedOrigins': ['*']}]})
+s3.put_bucket_lifecycle_configuration(Bucket='reels', LifecycleConfiguration={'Rules': [{'Status': 'Enabled', 'Filter': {}, 'Expiration': {'Days': 9}}]})";
+    boto3(&from, fill);
+    from.run("group set show --allow read:reels --allow read:trailers").ok();
+    from.run("group set all --allow read:* --allow audit:*").ok();
+    let [ada, own] = ["ada --group show", "mirror --group all"]
+        .map(|it| from.run(&format!("token create {it}")).ok());
+    let everything = |flags: &str| {
+        let mut command =
+            from.command(&format!("mirror s3:// --to {} {flags}", to.listing().gateways[0]));
+        command
+            .env("SHARDTIDE_TO_TOKEN", to.listing().token)
+            .env("XDG_STATE_HOME", from.path("state"));
+        command
+    };
+    Ran::of(&mut everything(&format!("--token {ada}"))).fails(1, "read and audit everywhere");
+    Ran::of(&mut everything(&format!("--token {own}"))).ok();
+    let settings = "at = {'Bucket': 'reels'}
+print(s3.head_object(**at, Key='master')['ObjectLockMode'], s3.get_bucket_tagging(**at)['TagSet'][0]['Key'],
+    *s3.get_bucket_cors(**at)['CORSRules'][0]['AllowedMethods'], s3.get_bucket_lifecycle_configuration(**at)['Rules'][0]['Status'])";
+    assert_eq!(boto3(&to, settings), "GOVERNANCE show PUT Disabled\n");
+    assert!(Ran::of(&mut everything("")).ok().contains("Changes: 0."));
+    assert_eq!(to.run(&format!("token list --token {}", from.listing().token)).code, 1);
+
+    let _follower = Running::of(&mut everything(&format!("--follow --token {own}")));
+    boto3(
+        &from,
+        "s3.create_bucket(Bucket='trailers')\ns3.put_object(Bucket='trailers', Key='teaser')",
+    );
+    let list = |bucket| to.run(&format!("ls s3://{bucket} --token {ada}"));
+    eventually("she sees the new bucket at the copy", || {
+        list("trailers").stdout.contains("teaser")
+    });
+    from.run("group set show --allow read:reels").ok();
+    eventually("she has lost just that", || list("trailers").code == 1 && list("reels").code == 0);
+    from.run("token revoke ada").ok();
+    eventually("she is revoked there", || list("reels").stderr.contains("revoked"));
+}

@@ -1,0 +1,256 @@
+//! What a second site takes over from the first, besides objects. From version 13.
+//!
+//! Tokens and groups keep their revisions, and the first site's revocations come too. So they merge as two
+//! histories do in a rebuild: a right that either site has taken away stays away, in whatever order they come.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Access, Grant, Permit, Right, TokenHash,
+    catalog::{BucketSetting, BucketSettings, Rule, Versioning},
+    encoding::encode,
+    fixity::Date,
+    rights::Group,
+    sign_on::Issuer,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Mirrored {
+    Revoked { token: TokenHash },
+    Group { name: String, group: Group },
+    Issuer { issuer: Issuer },
+    Token { token: TokenHash, grant: Box<Grant> },
+}
+
+impl fmt::Display for Mirrored {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Mirrored::Revoked { token } => {
+                write!(f, "revoked:{}", hex::encode(&token.alias()[..4]))
+            }
+            Mirrored::Group { name, .. } => write!(f, "group:{name}"),
+            Mirrored::Issuer { issuer } => write!(f, "issuer:{}", issuer.settings.url),
+            Mirrored::Token { grant, .. } => write!(f, "token:{}", grant.name),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MirrorAccess {
+    pub entries: Vec<Mirrored>,
+}
+
+impl MirrorAccess {
+    /// Uploads wait for the transaction, in which each new name takes a round trip.
+    pub const MOST: usize = 100;
+
+    /// With one more entry, and in Base64, it fits in a request.
+    const BYTES: usize = 32 << 10;
+}
+
+/// A [`MirrorAccess`] or a [`BucketSettings`], for another cluster.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Parcel {
+    /// In Base64. Only a cluster reads it.
+    pub contents: String,
+}
+
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+pub struct Taken {
+    pub changes: u64,
+    /// What was not taken, and why.
+    pub left_out: Vec<String>,
+}
+
+/// Whoever has broken into the first site must not come to run the second.
+fn runs_the_cluster(permits: &[Permit]) -> bool {
+    permits.iter().any(|it| it.role.has(Right::Operate))
+}
+
+impl Access {
+    /// The revocations come first, and groups before their members.
+    pub fn for_mirror(&self, now: Date) -> Vec<MirrorAccess> {
+        let revoked = self.revoked.iter().map(|&token| Mirrored::Revoked { token });
+        let groups = self.groups.iter().filter(|it| !runs_the_cluster(&it.1.permits));
+        let groups =
+            groups.map(|(name, it)| Mirrored::Group { name: name.clone(), group: it.clone() });
+        let issuer = self.issuer().cloned().map(|issuer| Mirrored::Issuer { issuer });
+        let tokens = self
+            .tokens
+            .iter()
+            .filter(|it| !it.1.role.has(Right::Operate) && !it.1.has_expired(now));
+        let tokens = tokens.map(|(&token, it)| Mirrored::Token { token, grant: it.clone().into() });
+        let (mut parts, mut bytes) = (Vec::<MirrorAccess>::new(), 0);
+        for entry in revoked.chain(groups).chain(issuer).chain(tokens) {
+            let has_room = |it: &MirrorAccess| {
+                it.entries.len() < MirrorAccess::MOST && bytes < MirrorAccess::BYTES
+            };
+            if !parts.last().is_some_and(has_room) {
+                parts.push(MirrorAccess { entries: vec![] });
+                bytes = 0;
+            }
+            bytes += encode(&entry).len();
+            parts.last_mut().expect("it has room").entries.push(entry);
+        }
+        parts
+    }
+
+    /// Whether it would change anything. What is this cluster's own is refused, with the reason.
+    pub fn is_news_from_mirror(&self, entry: &Mirrored) -> Result<bool, String> {
+        let is_other = |known, new| known != new && !self.has_revoked(known);
+        match entry {
+            Mirrored::Revoked { token } => Ok(!self.has_revoked(*token)),
+            Mirrored::Group { name, group } => match self.groups.get(name) {
+                _ if self.has_revoked(group.revision) => Ok(false),
+                _ if runs_the_cluster(&group.permits) => {
+                    Err(format!("the group {name} would run the copy"))
+                }
+                Some(own) if is_other(own.revision, group.revision) => {
+                    Err(format!("the copy has a group {name} of its own"))
+                }
+                known => Ok(known != Some(group)),
+            },
+            Mirrored::Issuer { issuer } => match &self.issuer {
+                known if self.has_revoked(issuer.revision) || known.as_ref() == Some(issuer) => {
+                    Ok(false)
+                }
+                Some(own) if is_other(own.revision, issuer.revision) => {
+                    Err("the copy has an issuer of its own".into())
+                }
+                _ if self.groups.values().any(|it| runs_the_cluster(&it.permits)) => {
+                    Err("the issuer could name a group that runs the copy".into())
+                }
+                _ => Ok(true),
+            },
+            Mirrored::Token { token, grant } => self.is_new_grant(*token, grant),
+        }
+    }
+
+    fn is_new_grant(&self, token: TokenHash, grant: &Grant) -> Result<bool, String> {
+        let (name, known) = (&grant.name, self.tokens.get(&token));
+        let revision = crate::access::revision_of(token, grant);
+        if self.has_revoked(token) || self.has_revoked(revision) || known == Some(grant) {
+            return Ok(false);
+        }
+        grant.check().map_err(|why| why.to_string())?;
+        let mut groups = grant.groups.iter().filter_map(|it| self.groups.get(it));
+        let admission = |it: &Grant| it.person.as_ref().map(|it| it.admission);
+        let is_shut_out_here = known.and_then(admission).is_some_and(|own| {
+            self.has_revoked(own) && admission(grant).is_none_or(|it| !self.has_revoked(it))
+        });
+        if grant.role.has(Right::Operate) || groups.any(|it| runs_the_cluster(&it.permits)) {
+            Err(format!("the token {name} would run the copy"))
+        } else if self.named(name).is_ok_and(|it| it != token) {
+            Err(format!("the copy has a token {name} of its own"))
+        } else if is_shut_out_here {
+            Err(format!("{name} is shut out at the copy, until `token edit --let-in` there"))
+        } else {
+            Ok(true)
+        }
+    }
+
+    /// Takes it if it is news.
+    pub fn take_from_mirror(&mut self, entry: Mirrored) {
+        match entry {
+            _ if self.is_news_from_mirror(&entry) != Ok(true) => {}
+            Mirrored::Revoked { token } => self.replay_revocation(token),
+            Mirrored::Group { name, group } => self.replay_group(name, Some(group)),
+            Mirrored::Issuer { issuer } => self.replay_issuer(Some(issuer)),
+            Mirrored::Token { token, grant } => self.replay_grant(token, *grant),
+        }
+    }
+}
+
+impl BucketSettings {
+    /// What a copy with these settings has to change, to have the original's.
+    ///
+    /// Its rules come disabled, since one that the original has just withdrawn would remove what that keeps.
+    /// It keeps any default retention that it has, and any rules that differ only in being enabled.
+    pub fn changes_to_follow(&self, original: BucketSettings) -> Vec<BucketSetting> {
+        let disabled = |rules: &[Rule]| {
+            Vec::from_iter(rules.iter().map(|it| Rule { is_enabled: false, ..it.clone() }))
+        };
+        let (mut changes, rules) = (vec![], disabled(&original.lifecycle));
+        if original.versioning != Versioning::Off && !self.versioning.is_enabled() {
+            changes.push(BucketSetting::Versioning(Versioning::Enabled));
+        }
+        let has_default = matches!(self.versioning, Versioning::Locking(Some(_)));
+        if original.versioning.has_lock() && original.versioning != self.versioning && !has_default
+        {
+            changes.push(BucketSetting::Versioning(original.versioning));
+        }
+        let is_withdrawn = |(own, theirs): (&Rule, &Rule)| own.is_enabled && !theirs.is_enabled;
+        if encode(&rules) != encode(&disabled(&self.lifecycle))
+            || self.lifecycle.iter().zip(&original.lifecycle).any(is_withdrawn)
+        {
+            changes.push(BucketSetting::Lifecycle(rules));
+        }
+        if encode(&original.cors) != encode(&self.cors) {
+            changes.push(BucketSetting::Cors(original.cors));
+        }
+        if original.tags != self.tags {
+            changes.push(BucketSetting::Tags(original.tags));
+        }
+        changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EventCursor, Role, rights::SetGroup};
+
+    fn grant(site: &mut Access, secret: &str, name: &str, role: Role, groups: &[&str]) {
+        let groups = groups.iter().map(|&it| it.into()).collect();
+        site.grant(TokenHash::of(secret), Grant { groups, ..Grant::new(name, role) }).unwrap();
+    }
+
+    fn allow(site: &mut Access, name: &str, permit: &str) {
+        let set = SetGroup { name: name.into(), permits: Some(vec![permit.parse().unwrap()]) };
+        site.set_group(&set, EventCursor([0; 20])).unwrap();
+    }
+
+    fn mirror(from: &Access, to: &mut Access) {
+        let entries = from.for_mirror(Date(0)).into_iter().flat_map(|it| it.entries);
+        entries.for_each(|it| to.take_from_mirror(it));
+    }
+
+    #[test]
+    fn what_either_site_has_taken_away_stays_away_however_late_a_copy_comes() {
+        for is_at_copy in [false, true] {
+            let (mut first, mut second) = (Access::default(), Access::default());
+            allow(&mut first, "show", "write:reels");
+            grant(&mut first, "a", "ada", Role::None, &["show"]);
+            grant(&mut first, "b", "bo", Role::Read, &[]);
+            mirror(&first, &mut second);
+            assert_eq!(second, first);
+            let earlier = first.clone();
+            let site = if is_at_copy { &mut second } else { &mut first };
+            allow(site, "show", "read:reels");
+            site.revoke("bo").unwrap();
+            mirror(&first, &mut second);
+            mirror(&earlier, &mut second);
+            let ada = second.check("a").unwrap();
+            assert!(ada.may(Right::Read) && !ada.may(Right::Write) && second.check("b").is_none());
+        }
+    }
+
+    #[test]
+    fn nothing_of_the_first_sites_runs_the_second_or_displaces_its_own() {
+        let (mut first, mut second) = (Access::default(), Access::default());
+        allow(&mut first, "staff", "read:reels");
+        grant(&mut first, "a", "ada", Role::None, &["staff"]);
+        grant(&mut first, "b", "bo", Role::Read, &[]);
+        allow(&mut second, "staff", "admin:*");
+        grant(&mut second, "own", "bo", Role::Write, &[]);
+        let before = second.clone();
+        mirror(&first, &mut second);
+        let grant = Grant::new("eve", Role::Operator).into();
+        second.take_from_mirror(Mirrored::Token { token: TokenHash::of("e"), grant });
+        assert_eq!(second, before);
+    }
+}
