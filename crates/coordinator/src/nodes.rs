@@ -214,7 +214,9 @@ impl Coordinator {
                 txn.fleet_mut().end_predecessors_secret(&call.profile.name, call.disk);
             }
             let (node, incarnation) = txn.fleet_mut().join_as(found, call.profile);
+            let drive = call.drive.filter(|_| txn.fleet().version >= protocol::ClusterVersion::V13);
             let member = &mut txn.fleet_mut().members[node.index()];
+            member.drive = drive.map(|it| it.tamed().into());
             (member.process, member.disk) = (Some(call.process), call.disk);
             member.newest_version = call.newest_version;
             member.failed_in.take_if(|_| is_first);

@@ -134,6 +134,7 @@ pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
         unready_slices: share.unready,
         version: None,
         unreadable: member.is_unreadable,
+        drive: member.drive.as_deref().cloned(),
         leaving: member.leaving,
         fault: member.fault(),
         fault_seconds: lasted(member).map(|time| time.as_secs()),

@@ -237,6 +237,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 earlier_mark: None,
                 disk: None,
                 newest_version: protocol::ClusterVersion::newest(),
+                drive: None,
             },
         ),
         spell(

@@ -243,6 +243,7 @@ fn a_late_copy_of_its_join_does_not_displace_a_node() {
         earlier_mark: None,
         disk: None,
         newest_version: protocol::ClusterVersion::newest(),
+        drive: None,
     };
     assert_eq!(rig.call(&rig.coordinator, &again).unwrap().err(), Some(Incarnation(1)));
     assert_eq!(member(), before);

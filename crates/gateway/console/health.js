@@ -30,11 +30,12 @@ export function showSick({ nodes }) {
     node.fault_seconds === null ? "" : time(node.fault_seconds),
     number(node.shards),
     node.address,
+    [node.drive?.device, node.drive?.serial].filter(Boolean).join(" "),
   ]);
   const more = sick.length > LISTED && `The first ${LISTED}; \`shardtide nodes --sick\` lists all.`;
   show("sick-count", sick.length ? make("p.answer.warn", count(sick.length, "node")) : make("p.answer", "None"));
   show("sick", sick.length > 0 && [
-    row("th", ["Node", "What is wrong", "For", "Shards", "Address"]),
+    row("th", ["Node", "What is wrong", "For", "Shards", "Address", "Drive"]),
     ...sick.slice(0, LISTED).map(line),
   ]);
   show("sick-more", more);

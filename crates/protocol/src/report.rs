@@ -192,6 +192,8 @@ pub struct NodeStatus {
     /// Its disk has never held plain bytes or the join secret, so it may leave without being erased.
     #[serde(default)]
     pub unreadable: bool,
+    #[serde(default)]
+    pub drive: Option<crate::fleet::Drive>,
 }
 
 impl NodeStatus {

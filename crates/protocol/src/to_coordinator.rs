@@ -77,6 +77,8 @@ pub struct Join {
     pub disk: Option<DiskId>,
     /// The newest that its program knows.
     pub newest_version: ClusterVersion,
+    #[serde(default)]
+    pub drive: Option<crate::fleet::Drive>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

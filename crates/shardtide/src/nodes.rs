@@ -159,7 +159,7 @@ pub fn in_order(mut nodes: Vec<&NodeStatus>) -> Vec<&NodeStatus> {
 pub fn list(nodes: &[&NodeStatus]) -> String {
     let head = [
         "NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "FULL", "DOMAIN", "ADDRESS", "VERSION",
-        "NOTE",
+        "DRIVE", "NOTE",
     ];
     let rows = nodes.iter().map(|node| {
         [
@@ -172,6 +172,7 @@ pub fn list(nodes: &[&NodeStatus]) -> String {
             node.domain.clone(),
             node.address.clone(),
             node.version.clone().unwrap_or("-".into()),
+            node.drive.as_ref().map_or("-".into(), |it| it.to_string()),
             note(node),
         ]
     });

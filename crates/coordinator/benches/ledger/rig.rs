@@ -115,6 +115,7 @@ impl Bench {
                 earlier_mark: None,
                 disk: None,
                 newest_version: protocol::ClusterVersion::newest(),
+                drive: None,
             };
             let joined = loop {
                 match self.peer.call(&join).await? {

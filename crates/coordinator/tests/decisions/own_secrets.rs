@@ -65,6 +65,7 @@ impl OwnSecret {
             earlier_mark: None,
             disk: None,
             newest_version: protocol::ClusterVersion::newest(),
+            drive: None,
         };
         loop {
             match desk.peer_for(&self.secrets).call(&join).await? {

@@ -367,6 +367,7 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
         earlier_mark: None,
         disk: None,
         newest_version: protocol::ClusterVersion::newest(),
+        drive: None,
     };
     a.ask(&join).await.unwrap();
     let joined = loop {

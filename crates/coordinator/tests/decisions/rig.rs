@@ -223,6 +223,7 @@ impl Desk {
             earlier_mark,
             disk: None,
             newest_version: protocol::ClusterVersion::newest(),
+            drive: None,
         };
         loop {
             match self.call(&join).await? {

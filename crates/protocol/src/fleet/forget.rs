@@ -40,6 +40,7 @@ impl Fleet {
             lost_a_disk_in: None,
             absence: Default::default(),
             is_unreadable: self.is_all_encrypted,
+            drive: None,
             ..*member
         };
         self.forgot = commit_number;

@@ -168,6 +168,29 @@ impl Profile {
     }
 }
 
+/// What a node's folder was on when it last started. The ledger keeps it, since it matters once the disk is dead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Drive {
+    /// As under `/dev`. A restart of its machine may give it another.
+    pub device: String,
+    pub serial: Option<String>,
+}
+
+impl Drive {
+    /// It is in every view, and goes to terminals.
+    pub fn tamed(&self) -> Drive {
+        let tame = |text: &str| Profile::tame(&text[..text.floor_char_boundary(40)]);
+        Drive { device: tame(&self.device), serial: self.serial.as_deref().map(tame) }
+    }
+}
+
+impl std::fmt::Display for Drive {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.device)?;
+        self.serial.iter().try_for_each(|it| write!(f, " {it}"))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub profile: Profile,
@@ -208,6 +231,9 @@ pub struct Member {
     /// Its disk has never held a plain stripe or the join secret, and so needs no erasing.
     #[serde(default)]
     pub is_unreadable: bool,
+    /// From version 13.
+    #[serde(default)]
+    pub drive: Option<Box<Drive>>,
 }
 
 /// Who has one slice.
@@ -521,6 +547,7 @@ impl Fleet {
             newest_version: ClusterVersion::default(),
             absence: earlier.map(|member| member.absence.clone()).unwrap_or_default(),
             is_unreadable: earlier.map_or(self.is_all_encrypted, |member| member.is_unreadable),
+            drive: None,
         };
         let Some(earlier) = self.members.get_mut(node.index()) else {
             self.members.push(member);

@@ -143,6 +143,7 @@ impl StandIns {
             earlier_mark: None,
             disk: Some(DiskId(rand::random())),
             newest_version: protocol::ClusterVersion::newest(),
+            drive: None,
         };
         loop {
             let ledger = AnyOf::new(&Network::new(&secrets), &self.coordinators);

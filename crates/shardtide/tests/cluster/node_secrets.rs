@@ -444,6 +444,7 @@ fn a_retired_nodes_flood_stops_no_upload() {
         earlier_mark: None,
         disk: None,
         newest_version: protocol::ClusterVersion::newest(),
+        drive: None,
     });
     let joins = Arc::new(AtomicUsize::new(0));
     for victim in victims.flat_map(|it| vec![it; 16]) {

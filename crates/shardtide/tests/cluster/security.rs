@@ -66,6 +66,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             earlier_mark: None,
             disk: None,
             newest_version: protocol::ClusterVersion::newest(),
+            drive: None,
         };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 
