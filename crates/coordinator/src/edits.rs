@@ -210,6 +210,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             }
         }
     }
+    let has_sent = source.is_some();
     let created = match source {
         None => {
             txn.refuse_if_given_up(id).await?;
@@ -239,6 +240,9 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             let found = found(txn, &naming.name, &naming.expect).await?;
             txn.put_object(&naming.name, &object, &naming.attributes).await?;
             record_premise(txn, &naming.expect, found);
+            if !has_sent || naming.is_of_copied_parts {
+                txn.record_as_copy();
+            }
             Some(object)
         }
     };

@@ -541,6 +541,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         expect: Expect::Anything,
         copy_of: None,
         original: None,
+        is_of_copied_parts: false,
     };
     let multipart = Multipart {
         id,

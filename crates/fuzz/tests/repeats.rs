@@ -26,7 +26,16 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         };
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
         let reference = Reference::Name(
-            Naming { name, object, attributes, expect, copy_of: None, original: None }.into(),
+            Naming {
+                name,
+                object,
+                attributes,
+                expect,
+                copy_of: None,
+                original: None,
+                is_of_copied_parts: false,
+            }
+            .into(),
         );
         let edit = Idempotent(
             IdempotencyKey(u128::to_le_bytes(idempotency_key)),

@@ -114,6 +114,7 @@ impl ObjectWrite {
                 expect,
                 copy_of: self.copy_of.clone(),
                 original: None,
+                is_of_copied_parts: false,
             }
             .into(),
         )

@@ -57,6 +57,7 @@ impl Txn {
             address: self.request.and_then(|it| it.address),
             bucket_created: None,
             holder: None,
+            is_copy: false,
         }
     }
 
@@ -212,6 +213,15 @@ impl Txn {
             }
             let (id, command) = (Some(blob), Some(command.clone()));
             self.record_event(Event { id, holder, command, ..self.event(EventKind::DropHold) });
+        }
+    }
+
+    /// For the put that has just been applied.
+    pub fn record_as_copy(&mut self) {
+        if self.fleet().version >= protocol::ClusterVersion::V13
+            && let Some((_, put)) = self.events.last_mut()
+        {
+            put.is_copy = true;
         }
     }
 

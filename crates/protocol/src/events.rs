@@ -57,6 +57,9 @@ pub struct Event {
     /// Whose hold was dropped. Release 0.2.0 didn't record that.
     #[serde(default)]
     pub holder: Option<String>,
+    /// A put that has sent no bytes, as with a copy, a rename or new metadata. False before version 13.
+    #[serde(default)]
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

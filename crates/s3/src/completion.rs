@@ -143,6 +143,7 @@ impl Archive {
             expect,
             copy_of: None,
             original: None,
+            is_of_copied_parts: parts.iter().all(|part| part.is_copy),
         };
         Ok(staged.commit_blob(Reference::Name(naming.into())).await?.object.unwrap_or(object))
     }

@@ -77,7 +77,15 @@ impl Archive {
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
-        let naming = Naming { name, object, attributes, expect, copy_of: None, original: None };
+        let naming = Naming {
+            name,
+            object,
+            attributes,
+            expect,
+            copy_of: None,
+            original: None,
+            is_of_copied_parts: false,
+        };
         let committed = staged.commit_blob(Reference::Name(naming.into())).await?;
         response.output.version_id = committed.object.as_ref().and_then(versioning::written);
         Ok(response)
@@ -236,7 +244,15 @@ impl Archive {
         let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
         let (id, object) =
             (source.blob, catalog::Object { modified, multipart: None, began_in, ..source });
-        let naming = Naming { name, object, attributes, expect, copy_of: Some(from), original };
+        let naming = Naming {
+            name,
+            object,
+            attributes,
+            expect,
+            copy_of: Some(from),
+            original,
+            is_of_copied_parts: false,
+        };
         let reference = Reference::Name(naming.into());
         Ok(match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
             Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
@@ -274,6 +290,7 @@ impl Archive {
             expect: Expect::Nothing,
             copy_of: Some(from),
             original: None,
+            is_of_copied_parts: false,
         };
         let reference = Reference::Name(naming.into());
         match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {

@@ -400,7 +400,7 @@ impl Gateway {
     }
 }
 
-fn client_for(url: &Url, authorities: Option<Vec<Certificate>>) -> Result<Client> {
+pub fn client_for(url: &Url, authorities: Option<Vec<Certificate>>) -> Result<Client> {
     let http = match authorities {
         None if url.scheme() == "https" => Client::builder(),
         // Plain HTTP works on a machine that has no list of authorities.

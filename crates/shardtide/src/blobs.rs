@@ -33,6 +33,9 @@ pub enum Command {
         /// Without the last slash, this is the key of a single file. The bucket is made if need be
         #[arg(long, value_name = "s3://BUCKET/PREFIX/")]
         to: Option<String>,
+        /// Check them against a Media Hash List. A file that differs is not saved, and one that is missing fails
+        #[arg(long, value_name = "FILE")]
+        mhl: Option<PathBuf>,
         #[command(flatten)]
         transfer: Transfer,
     },
@@ -105,7 +108,7 @@ impl Transfer {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Put { files, recursive, to, transfer } => {
+            Command::Put { files, recursive, to, mhl, transfer } => {
                 let (api, output) = transfer.open_to_save()?;
                 let destination =
                     to.map(|url| Destination::new(&url, &files, recursive)).transpose()?;
@@ -115,7 +118,8 @@ impl Command {
                     false => output.deliver(&receipt, receipt.id),
                 };
                 let wants_certificates = output.is_json();
-                Put { arguments: &files, recursive, destination, wants_certificates }
+                let hash_list = mhl.as_deref().map(transfer::HashList::read).transpose()?;
+                Put { arguments: &files, recursive, destination, hash_list, wants_certificates }
                     .run(&api, show)
                     .await
             }

@@ -53,6 +53,7 @@ mod rebuilt_holds;
 mod recycler;
 mod retry;
 mod roles;
+mod saved_state;
 mod settings;
 mod sign_on;
 mod status;

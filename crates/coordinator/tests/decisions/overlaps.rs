@@ -115,7 +115,15 @@ impl Key<'_> {
         let Request { began_in, date: modified, .. } = request;
         let object =
             Object { blob: id, size: 9, etag, checksum, modified, multipart, named, began_in };
-        let naming = Naming { name: self.1.clone(), object, attributes, expect, copy_of, original };
+        let naming = Naming {
+            name: self.1.clone(),
+            object,
+            attributes,
+            expect,
+            copy_of,
+            original,
+            is_of_copied_parts: false,
+        };
         let commit = CommitBlob { id, source: None, reference: Reference::Name(naming.into()) };
         self.send(request, commit).await.map(|it| it.object.unwrap())
     }

@@ -597,6 +597,7 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
             expect: Expect::Anything,
             copy_of: None,
             original: None,
+            is_of_copied_parts: false,
         };
         let reference = Reference::Name(naming.into());
         client.edit(CommitBlob { id: blob, source: None, reference }).await.unwrap();

@@ -241,6 +241,7 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
             expect,
             copy_of: None,
             original: None,
+            is_of_copied_parts: false,
         };
         let reference = Reference::Name(naming.into());
         client.commit_blob(CommitBlob { id: blob, source: None, reference }).await.unwrap();
@@ -324,6 +325,7 @@ async fn put_if_absent_on_both_histories(
             expect: Expect::Nothing,
             copy_of: None,
             original: None,
+            is_of_copied_parts: false,
         };
         put(&client, Reference::Name(naming.into())).await
     };

@@ -446,8 +446,15 @@ async fn a_commit_that_has_waited_for_the_ledger_undoes_no_later_write() {
         let (blob, size, modified) = (staged.id, staged.size, host::now());
         let object = Object { blob, size, etag, checksum, modified, multipart, named, began_in };
         let (attributes, copy_of, original) = Default::default();
-        let naming =
-            Naming { name, object, attributes, expect: Expect::Anything, copy_of, original };
+        let naming = Naming {
+            name,
+            object,
+            attributes,
+            expect: Expect::Anything,
+            copy_of,
+            original,
+            is_of_copied_parts: false,
+        };
         staged.commit_blob(Reference::Name(naming.into())).await.map(|_| blob)
     };
     let upload = rig.client.upload().await.unwrap();

@@ -385,6 +385,9 @@ pub struct Naming {
     /// What was read there.
     #[serde(default)]
     pub original: Option<Original>,
+    /// Only its event goes by that.
+    #[serde(default)]
+    pub is_of_copied_parts: bool,
 }
 
 /// The version that a copy is made from. The ledger looks at it again as it makes the copy.

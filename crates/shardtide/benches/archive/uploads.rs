@@ -109,6 +109,7 @@ impl Upload {
             expect,
             copy_of: None,
             original: None,
+            is_of_copied_parts: false,
         })
     }
 }

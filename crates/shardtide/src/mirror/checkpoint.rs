@@ -1,19 +1,13 @@
 //! How far a mirror has come. To lose this costs a comparison of every key, and nothing else.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, Result};
 use protocol::{EventCursor, events::KEPT_FOR};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tempfile::NamedTempFile;
+use serde::{Deserialize, Serialize};
 
 use super::history::History;
 use crate::process::state_home;
+pub use crate::saved_state::{load, save};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -43,21 +37,6 @@ impl Checkpoint {
 pub fn path_for(identity: &impl Serialize) -> PathBuf {
     let name = blake3::hash(&protocol::encoding::encode(identity)).to_hex();
     state_home().join(format!("shardtide/mirror/{name:.32}.json"))
-}
-
-pub fn load<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    serde_json::from_slice(&fs::read(path).ok()?).ok()
-}
-
-pub fn save(state: &impl Serialize, path: &Path) -> Result<()> {
-    let save = |folder| {
-        fs::create_dir_all(folder)?;
-        let mut file = NamedTempFile::new_in(folder)?;
-        file.write_all(&serde_json::to_vec(state)?)?;
-        anyhow::Ok(file.persist(path).map(drop)?)
-    };
-    save(path.parent().expect("it has one"))
-        .with_context(|| format!("can't write {}; XDG_STATE_HOME moves it", path.display()))
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod download;
 mod folders;
 mod get_objects;
 mod hash;
+mod hash_list;
 mod inputs;
 mod into_file;
 mod meter;
@@ -27,6 +28,7 @@ pub use self::{
     download::Remainder,
     get_objects::{Fetched, get_folder, get_object},
     hash::copy_and_hash,
+    hash_list::HashList,
     into_file::{Download, is_standard_output},
     meter::Meter,
     put::{Put, Receipt},

@@ -9,7 +9,7 @@ use itertools::{EitherOrBoth, Itertools};
 use protocol::{Certificate, ContentId};
 
 use super::{
-    Batch, Content, Destination, Job, Meter, SendWindow, Upload, blocking,
+    Batch, Content, Destination, HashList, Job, Meter, SendWindow, Upload, blocking,
     destination::OpenDestination,
     inputs::{Inputs, Listed, is_report},
     source::{Input, READ_AT_ONCE, Snapshot, Source},
@@ -29,6 +29,7 @@ pub struct Put<'a> {
     pub arguments: &'a [PathBuf],
     pub recursive: bool,
     pub destination: Option<Destination>,
+    pub hash_list: Option<HashList>,
     /// That of an object takes another request.
     pub wants_certificates: bool,
 }
@@ -87,6 +88,7 @@ impl Put<'_> {
             let (input, snapshot) = file?;
             failures.note(snapshot.check_stamp(&input).with_context(|| name(&input)));
         }
+        self.hash_list.iter().for_each(|it| it.name_missing(&mut failures));
         failures.into_result()
     }
 
@@ -101,6 +103,11 @@ impl Put<'_> {
         let key = self.destination.as_ref().map(|it| it.key(&place.names)).transpose()?;
         let Source { file, snapshot, modified } = Source::open(input).await?;
         let (Snapshot { id, size, .. }, content) = (snapshot, Content::File(file.into()));
+        if let Some(list) = &self.hash_list
+            && !list.check(input.path(), id).await?
+        {
+            eprintln!("Note: {} is not in the list.", name(input));
+        }
         meter.grow_to(size);
         let upload = Upload::new(api, window, meter, content, id, size);
         let uploaded = match destination.zip(key.as_deref()) {

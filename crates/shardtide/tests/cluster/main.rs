@@ -16,6 +16,7 @@ mod congestion;
 mod console;
 mod delayed_deletion;
 mod deletion;
+mod deliveries;
 mod discovery;
 mod editors_page;
 mod encryption;

@@ -195,8 +195,15 @@ async fn carry_out(client: Arc<Client>, contents: Contents, request: Request) ->
             let (size, etag, modified) = (blob.size, blob.id, host::now());
             let object =
                 Object { blob: id, size, etag, checksum, modified, multipart, named, began_in };
-            let naming =
-                Naming { name: name_of(name), object, attributes, expect, copy_of, original: None };
+            let naming = Naming {
+                name: name_of(name),
+                object,
+                attributes,
+                expect,
+                copy_of,
+                original: None,
+                is_of_copied_parts: false,
+            };
             upload.stage(None).await?.commit_blob(Reference::Name(naming.into())).await?;
             done(Body::Nothing)
         }

@@ -86,6 +86,7 @@ impl Versions {
             expect: Expect::Anything,
             copy_of: None,
             original: None,
+            is_of_copied_parts: false,
         };
         let put = async move |client: Arc<Client>| {
             let mut upload = client.upload().await?;

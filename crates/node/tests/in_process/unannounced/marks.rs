@@ -25,8 +25,15 @@ fn put(expect: Expect) -> CommitBlob {
     let (blob, modified) = (older(), host::now());
     let object = Object { blob, size: 1000, etag, checksum, modified, multipart, named, began_in };
     let attributes = Default::default();
-    let naming =
-        Naming { name: master(), object, attributes, expect, copy_of: None, original: None };
+    let naming = Naming {
+        name: master(),
+        object,
+        attributes,
+        expect,
+        copy_of: None,
+        original: None,
+        is_of_copied_parts: false,
+    };
     CommitBlob { id: blob, source: None, reference: Reference::Name(naming.into()) }
 }
 

@@ -1,5 +1,7 @@
 //! `events`: searching and following the record of who did what.
 
+mod post;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,7 +10,7 @@ use protocol::{
     events::{Event, EventKind, EventPage},
     fixity::Date,
 };
-use reqwest::Method;
+use reqwest::{Method, Url};
 use tokio::time::sleep;
 
 use crate::{
@@ -39,6 +41,10 @@ pub struct Command {
     /// Then wait for more
     #[arg(long)]
     follow: bool,
+    /// Send each object's events there, in S3's JSON. It keeps its place, and from the second run on ignores
+    /// --since and --after
+    #[arg(long, value_name = "URL")]
+    post: Option<Url>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -47,11 +53,18 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let Command { url, by, since, mut after, follow, output, cluster } = self;
+        let Command { url, by, since, mut after, follow, post, output, cluster } = self;
         let (bucket, prefix) = url.as_deref().map(bucket_and_prefix).transpose()?.unzip();
         let filter = [("bucket", bucket), ("prefix", prefix), ("by", by.as_deref())];
         let (api, mut seconds) = (cluster.open()?, since.map(|it| it.as_secs_f64().ceil() as u64));
         let api = api.retrying_for(if follow { Duration::MAX } else { RETRY_FOR });
+        let mut receiver = match post {
+            Some(url) => Some(post::Receiver::open(&api, url, &filter, follow).await?),
+            None => None,
+        };
+        if let Some(saved) = receiver.as_ref().and_then(|it| it.cursor()) {
+            (after, seconds) = (Some(saved), None);
+        }
         let (began, mut oldest) = (tokio::time::Instant::now(), Date(0));
         loop {
             // The first answer may take a whole outage to come.
@@ -70,12 +83,21 @@ impl Command {
                 // From the first that is new enough, none is left out, whatever clock has dated it.
                 if listed.event.at >= oldest {
                     oldest = Date(0);
+                    if let Some(receiver) = &mut receiver
+                        && !receiver.tell(&listed).await?
+                    {
+                        continue;
+                    }
                     if !output.offer(&listed, describe(&listed.event))? {
                         return Ok(());
                     }
                 }
             }
             after = Some(page.next);
+            // Until then a restart must still leave out what is too old.
+            if oldest == Date(0) || !page.has_more {
+                receiver.iter_mut().try_for_each(|it| it.save_cursor(page.next))?;
+            }
             match (page.has_more, follow) {
                 (true, _) => {}
                 (false, true) => {
