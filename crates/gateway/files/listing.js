@@ -5,6 +5,7 @@ import { $, make, number, row, size } from "../console/page.js";
 import { onPress } from "../console/press.js";
 import { covers, scopesWith } from "../console/rights.js";
 import { openDetails } from "./details.js";
+import { foundRows } from "./folder.js";
 import { folderOf, hrefOf, nameOf } from "./place.js";
 import { all, decoded, pages, s3, text } from "./s3.js";
 import { encode } from "./sign.js";
@@ -92,7 +93,7 @@ function showPath(place) {
   const folders = place.prefix.split("/").slice(0, -1);
   for (const [depth, name] of place.bucket ? [place.bucket, ...folders].entries() : []) {
     const prefix = folders.slice(0, depth).map((it) => `${it}/`).join("");
-    links.push(anchor(name || " ", hrefOf({ ...place, prefix }), "a.name"));
+    links.push(anchor(name || " ", hrefOf({ ...place, prefix, sought: "" }), "a.name"));
   }
   $("path").replaceChildren(...links);
 }
@@ -102,9 +103,10 @@ const isOnlyForUploads = ({ bucket, prefix: key }) => covers("add", { bucket, ke
 
 /** @param {Place} place */
 export async function showListing(place) {
-  const rows = (current = !place.bucket ? bucketRows() : place.isDeleted ? deletedRows(place) : fileRows(place));
+  /** @type {AsyncGenerator<HTMLElement>} */
+  const rows = (current = !place.bucket ? bucketRows() : place.sought ? foundRows(place, () => rows === current) : place.isDeleted ? deletedRows(place) : fileRows(place));
   const [kind, sought] = [place.isDeleted ? "deleted files" : "files here", nameOf(place.prefix)];
-  const none = !place.bucket ? "No buckets." : isOnlyForUploads(place) ? UNSEEN : sought ? `No ${kind} have a name that begins with “${sought}”.` : `No ${kind}.`;
+  const none = !place.bucket ? "No buckets." : place.sought ? `No file below this folder has “${place.sought}” in its name.` : isOnlyForUploads(place) ? UNSEEN : sought ? `No ${kind} have a name that begins with “${sought}”.` : `No ${kind}.`;
   const table = $("entries");
   const showMore = async () => {
     $("more").hidden = $("restore-all").hidden = true;

@@ -5,6 +5,8 @@ import { $, few, show } from "../console/page.js";
 import { covers, mayIn, scopesWith, useGrant } from "../console/rights.js";
 import { wireSignOn } from "../console/sign-on.js";
 import { chosen, dropped, perhapsRenamed } from "./dropped.js";
+import { downloadFolder } from "./folder.js";
+import { showKey } from "./key.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
 import { enqueue, isUploading, keepOnly, stopUploads } from "./queue.js";
@@ -32,6 +34,7 @@ const onSubmit = (id, action) => $(id).addEventListener("submit", (event) => {
 function refresh() {
   const place = here();
   flags.toggle("has-bucket", Boolean(place.bucket));
+  flags.toggle("may-read", covers("read", { bucket: place.bucket, key: folderOf(place.prefix) }));
   flags.toggle("may-add", mayIn("add", place));
   flags.toggle("may-write", mayIn("write", place));
   $("deleted").ariaPressed = String(place.isDeleted);
@@ -57,10 +60,10 @@ async function enter() {
   flags.toggle("makes-no-links", Boolean(grant.no_links));
   keepOnly((name) => covers("open", name));
   show("sign-out", `Sign out ${grant.name}`);
-  document.querySelector("main").hidden = $("sign-out").hidden = false;
+  document.querySelector("main").hidden = $("s3-key").hidden = $("sign-out").hidden = false;
   const arrive = () => {
     show("problem");
-    input("search").value = nameOf(here().prefix);
+    input("search").value = here().sought || nameOf(here().prefix);
     refresh();
   };
   addEventListener("hashchange", arrive, { signal: signedIn.signal });
@@ -78,7 +81,7 @@ function askForToken(why) {
   signedIn.abort();
   signedIn = new AbortController();
   document.querySelector("dialog").close();
-  document.querySelector("main").hidden = $("sign-out").hidden = true;
+  document.querySelector("main").hidden = $("s3-key").hidden = $("sign-out").hidden = true;
   show("renamed");
   show("refusal", why);
   $("sign-in").hidden = false;
@@ -132,7 +135,10 @@ addEventListener("drop", (event) => {
   attempt(() => addDropped(event.dataTransfer));
 });
 
-$("deleted").onclick = () => go({ ...here(), isDeleted: !here().isDeleted });
+$("deleted").onclick = () => go({ ...here(), isDeleted: !here().isDeleted, sought: "" });
+$("search-below").onclick = () => go({ bucket: here().bucket, prefix: folderOf(here().prefix), sought: input("search").value });
+$("zip").onclick = () => attempt(() => downloadFolder(here()));
+$("s3-key").onclick = () => attempt(showKey);
 $("new-folder").onclick = () => {
   const name = prompt("The new folder's name. It is kept once it has a file.")?.replace(/^\/+|\/+$/g, "");
   if (name) go({ bucket: here().bucket, prefix: `${folderOf(here().prefix)}${name}/` });
@@ -144,7 +150,7 @@ $("sign-out").onclick = () => {
   token.forget();
   location.reload();
 };
-onSubmit("find", () => go({ ...here(), prefix: folderOf(here().prefix) + input("search").value }));
+onSubmit("find", () => go({ ...here(), sought: "", prefix: folderOf(here().prefix) + input("search").value }));
 onSubmit("new-bucket", async () => {
   const bucket = input("bucket-name").value.trim();
   // With a slash it would name an object, and overwrite that.

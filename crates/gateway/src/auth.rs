@@ -82,6 +82,11 @@ impl<R: Needs> Bearer<R> {
         self.open(R::RIGHT, Reach::keys(bucket, prefix))
     }
 
+    /// The same, for an answer that goes on after its handler.
+    pub fn to_keep_for_keys(&self, bucket: &str, prefix: &str) -> Result<Arc<Gateway>, Problem> {
+        self.for_keys(bucket, prefix).map(|_| self.gateway.clone())
+    }
+
     /// For one that any token may make which covers a part of the bucket.
     pub fn for_bucket(&self, bucket: &str) -> Opened<'_> {
         self.open(R::RIGHT, Reach::Bucket(bucket.into()))

@@ -19,12 +19,12 @@ macro_rules! files {
 const FILES: &[(&str, &str)] = files! {
     "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "press.js", "processes.js",
         "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js", "reads.js", "rights.js", "sign-on.js", "usage.js";
-    "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "listing.js", "place.js",
+    "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "folder.js", "key.js", "listing.js", "place.js",
         "queue.js", "s3.js", "sign.js", "tries.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
 };
 
 /// A page may hold an admin's token, so the browser may load nothing else into it, nor frame it.
-const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'self'";
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let mut routes = Router::new();

@@ -10,6 +10,7 @@ mod console;
 mod etag;
 mod events;
 mod expect;
+mod folder_zip;
 mod freshness;
 mod fsck;
 mod heartbeat;
@@ -160,7 +161,9 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(rule, plain_http::guard))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
-        let routes = self.routes().nest_service("/s3", console::s3_for_pages(s3.clone()));
+        let api = self.routes();
+        let routes = api.clone().nest_service("/s3", console::s3_for_pages(s3.clone()));
+        let routes = routes.nest_service("/for-pages", folder_zip::for_pages(api));
         let serve = self
             .server
             .serve([(listener, routes, unparsed), (s3_listener, s3, s3::unparsed)], stop.clone());
@@ -203,6 +206,7 @@ impl Gateway {
             .routes(routes!(undelete::undelete))
             .routes(routes!(events::events))
             .routes(routes!(reads::reads))
+            .routes(routes!(folder_zip::get_zip))
             .routes(routes!(mirrored::give_access, mirrored::take_access))
             .routes(routes!(mirrored::give_settings, mirrored::take_settings))
             .routes(routes!(tokens::revoke_link))

@@ -28,12 +28,12 @@ const SAVE_WITHIN: Duration = Duration::from_secs(8);
 impl Gateway {
     /// For a request that has not been refused.
     pub(crate) fn record_read(&self, request: &RequestContext) {
-        let (Some(Fetched { id, name, bytes, is_copy }), Some(by)) =
-            (request.take_fetched(), request.token_name())
-        else {
-            return;
-        };
-        let Ok(view) = self.client.view() else { return };
+        request.take_fetched().into_iter().for_each(|it| self.record(request, it));
+    }
+
+    pub(crate) fn record(&self, request: &RequestContext, fetched: Fetched) {
+        let Fetched { id, name, bytes, is_copy } = fetched;
+        let (Some(by), Ok(view)) = (request.token_name(), self.client.view()) else { return };
         let read = Read {
             at: self.client.date().into(),
             by: by.into(),

@@ -1,6 +1,7 @@
 //! The editors' page, in a real browser.
 
 mod clicks;
+mod folders;
 mod large;
 mod routes;
 mod tokens;

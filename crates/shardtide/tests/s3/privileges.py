@@ -90,6 +90,8 @@ ROUTES = [
         for listing in ["objects", "keys"]
         for scopes, query in [(BUCKET, ""), (KEY, "?prefix=day/")]
     ),
+    ("GET /v1/buckets/{bucket}/zip", READERS, BUCKET),
+    ("GET /v1/buckets/{bucket}/zip?prefix=day/", READERS, KEY),
     ("GET /v1/buckets/{bucket}/versions?key=day/master", READERS, KEY),
     ("GET /v1/buckets/{bucket}/object?key=day/master", READERS, KEY),
     ("PUT /v1/buckets/{bucket}/object", UPLOADERS, KEY),
