@@ -88,6 +88,9 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [rights](rights.md): groups and edits of tokens, and how taking a right away travels as a revocation.
 - [usage](usage.md): counting rows as they change, and what a quota limits.
 - [record-of-reads](record-of-reads.md): who fetched what, in batches that gateways keep and send again.
+- [expiry](expiry.md): rules that delete current objects, and what counts as their age.
+- [whole-mirror](whole-mirror.md): every bucket, with tokens that merge as in a rebuild.
+- [deliveries](deliveries.md): posting events, hash lists, and a folder's ZIP.
 - [sign-on](sign-on.md): people from an issuer of OpenID Connect, and sessions that are stored nowhere.
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.
 - [one-sync](one-sync.md): a mark and its edits in one sync, where there were five.

@@ -1,0 +1,15 @@
+# Triggers, deliveries and folders
+
+**`events --post`** is a command, and not a setting of a bucket. A gateway then calls no address that a user has chosen, and one slow server holds up nobody else. The cost is a service to run.
+
+**An upload or a copy.** "The cluster had these bytes" would have been one line, but tells a scoped token what others have stored. An event says instead whether its request sent any. `aws s3 mv` of a large file is an upload in parts, so it is a copy if all its parts are.
+
+**`put --mhl`** reads a file once more for the list's hashes, and takes its content ID in the same pass. So the bytes that match the list are the ones that are saved. A list that is cut short, or has an entry with no hash that we know, is refused.
+No list from a real camera's or offloader's program was tried, only ones written from the two formats' descriptions.
+
+**S3's XXHASH64 is not built.** The S3 library has no field for it in a completion, a listing of parts or an object's attributes, so it would have worked only for small files.
+
+**A folder's ZIP** is made by the gateway. A service worker could make it in the page, but a browser ends those when it likes, and only Chromium lets a page write a file as a stream.
+A browser saves no download that has the page's own headers. A ticket in the address would have been a new kind of link, to be logged, revoked and forbidden. So the page posts a form with its token, and that becomes the same `GET` as any client's.
+
+**The search** goes through the folder's keys from the page, 1,000 to a request. An index of every part of every name would be the ledger's largest.

@@ -1,0 +1,21 @@
+# Rules that expire current objects
+
+**The problem.** A rule that expires proxies after 30 days got `NotImplemented`.
+
+**A rule deletes the key, as a client would.** The code for noncurrent versions removes a version by its ID, which here would have made the draft before it current. A locked object is passed over, where S3 would cover it with a marker.
+
+**Its age.** An object's own date won't do: a mirror copies it, so the copy would expire at once, and an object that was undeleted would be due again that night.
+
+| option | |
+| --- | --- |
+| the date when it was named | a clock that was slow then, or is fast now, expires a new file |
+| that, and the ledger's time since the rule was set | it doesn't help with the slow clock |
+| the ledger's time of its event | events have no index by key |
+| **that date, and the ledger's time, which the object carries** | 7 bytes for each object |
+
+The time is put in where a row enters `objects`, which every put, undelete, uncovering and replay passes. A replay thus begins the days anew, which only keeps an object longer, and no time is ever ahead of a ledger whose clock a rebuild has set back.
+An object from before version 13 has none, and goes by the cluster's date, and by the age of the ledger's clock.
+
+**Two copies of the ledger.** An expiry is marked as such in the record of edits, so that a stale copy's gives way to the other's withdrawal of the rule.
+
+**Not built:** a rule with a `Date`. It would take every new file at once, and no second clock can confirm it.
