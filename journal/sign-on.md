@@ -16,7 +16,7 @@ So everything behind the gateway sees one token for each person. Holds, events, 
 **A ban revokes the admission.** The first design revoked the grant's revision. But a sign-in with fewer groups replaces that, so a second copy of the ledger could have undone the ban. Nothing but `--let-in` replaces an admission.
 A ban is a plain revocation, so it works with the nodes down, and reaches a gateway that is cut off. After a gap in the record a person stays with no groups, where a token is dropped, or whoever had been banned could sign in as new.
 
-**An old proof doesn't undo a move.** An ID token is good for some minutes or an hour, so each person has the date of the proof that last changed them.
+**An old proof doesn't undo a move.** An ID token is good for some minutes or an hour, so each person has the date of the proof that last changed them. That [was not enough](bugs/sign-on-1.md).
 
 **Names.** Many issuers let people choose theirs. A new person gets it only if no token has it, and no hold, usage or quota is left under it. It never changes afterwards. Somebody with none of the cluster's groups gets no entry.
 

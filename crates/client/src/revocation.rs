@@ -141,10 +141,11 @@ impl Client {
             // A token that is refused here is not the request's, so nothing takes that for a right just lost.
             self.check_way_in(grant, &request)?;
             request.set_token(token);
-            grant
-                .expires
-                .filter(|_| grant.person.is_some())
-                .inspect(|&it| request.set_session_end(it));
+            if let Some((end, grounds)) =
+                grant.expires.zip(self.view()?.access.grounds_of_session(grant))
+            {
+                request.set_session(end, grounds);
+            }
         }
         self.check_rights_are_known(token)?;
         self.token_uses.note(token);
@@ -253,7 +254,9 @@ impl Client {
 
     pub fn is_revoked(&self, token: TokenHash) -> bool {
         let is_unknown = lacks(&self.view.borrow(), token);
-        is_unknown || self.time_left_of(token) == Some(Duration::ZERO)
+        let request = RequestContext::current().zip(self.view().ok());
+        let has_ended = request.is_some_and(|(it, view)| it.has_lost_its_session(&view.access));
+        is_unknown || has_ended || self.time_left_of(token) == Some(Duration::ZERO)
     }
 
     /// A token may get in though the date has not been compared, but not to edit the catalog.
@@ -299,6 +302,7 @@ fn time_until(end: Date, now: std::time::SystemTime) -> Duration {
 
 fn allows(access: &Access, token: TokenHash, request: &RequestContext) -> bool {
     access.grant_of(token).is_some_and(|it| request.is_allowed_by(&it))
+        && !request.has_lost_its_session(access)
         && request.link().is_none_or(|it| !access.has_revoked(it.link.as_token()))
 }
 

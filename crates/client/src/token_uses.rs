@@ -72,6 +72,12 @@ impl Client {
         Ok(())
     }
 
+    /// For a proof that has changed nothing, so that no older one does. Sign-in goes on without the ledger.
+    pub async fn note_proof(&self, person: TokenHash, at: Date) {
+        let note = NoteUses { uses: vec![Use { alias: person.of_proofs().alias(), at }] };
+        tokio::time::timeout(crate::SILENT_AFTER, self.call(&note)).await.ok();
+    }
+
     /// By each token's [alias](TokenHash::alias).
     pub async fn last_uses(&self) -> Result<BTreeMap<[u8; 16], Date>> {
         if self.view()?.fleet.version < ClusterVersion::V13 {

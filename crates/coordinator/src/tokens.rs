@@ -101,7 +101,13 @@ async fn mirror_access(txn: &mut Txn, MirrorAccess { entries }: MirrorAccess) ->
 async fn edit_token(txn: &mut Txn, edit: EditToken) -> Result<()> {
     require_version_13(txn.fleet().version, "editing a token")?;
     let last = last_event(txn).await?;
-    Ok(txn.access_mut().edit_token(&edit, last)?)
+    let token = txn.access().named(&edit.name)?;
+    let newest_proof = txn.newest_proof(token).await?;
+    txn.access_mut().edit_token(&edit, last)?;
+    if !edit.change.remove_groups.is_empty() {
+        txn.access_mut().outdate_proofs(token, newest_proof, edit.now);
+    }
+    Ok(())
 }
 
 async fn set_group(txn: &mut Txn, edit: SetGroup) -> Result<()> {
@@ -117,7 +123,9 @@ async fn set_issuer(txn: &mut Txn, edit: SetIssuer) -> Result<()> {
 
 async fn sign_in(txn: &mut Txn, mut proof: SignIn) -> Result<()> {
     let person = txn.access().person_of(&proof)?;
-    if !txn.access().is_news(person, &proof) {
+    if !txn.access().is_news(person, &proof)
+        || txn.newest_proof(person).await? > Some(proof.proved_at)
+    {
         return Ok(());
     }
     if !txn.access().lists(person) {

@@ -10,13 +10,21 @@ use crate::{Reader, Result, Txn, sql::sql};
 
 impl Txn {
     pub fn note_uses(&mut self, uses: &[Use]) {
-        let working = BTreeSet::from_iter(self.access().hashes().map(TokenHash::alias));
+        let working = self.access().hashes().flat_map(|it| [it, it.of_proofs()]);
+        let working = BTreeSet::from_iter(working.map(TokenHash::alias));
         let uses = BTreeMap::from_iter(uses.iter().map(|it| (it.alias, it.at.0 as i64)));
         for (alias, at_ms) in uses.into_iter().filter(|it| working.contains(&it.0)) {
             let upsert = "INSERT INTO token_uses VALUES ($1, $2) ON CONFLICT (alias)
                           DO UPDATE SET at_ms = excluded.at_ms WHERE token_uses.at_ms < excluded.at_ms";
             _ = self.db.overwrite_row(1, sql!(upsert, alias, at_ms));
         }
+    }
+
+    /// The date of the newest proof that a person has traded, whether or not that changed anything.
+    pub async fn newest_proof(&mut self, person: TokenHash) -> Result<Option<Date>> {
+        let select =
+            sql!("SELECT at_ms FROM token_uses WHERE alias = $1", person.of_proofs().alias());
+        Ok(self.db.first(select).await?.map(|(ms,): (i64,)| Date(ms as u64)))
     }
 
     pub(crate) fn forget_uses_of_ended(&mut self, new: &Access, old: &Access) {

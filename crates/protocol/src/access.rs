@@ -49,6 +49,11 @@ impl TokenHash {
         TokenHash(blake3::derive_key("shardtide 1 person", &both.concat()))
     }
 
+    /// By this the ledger keeps the date of a person's newest proof, as if that were a token's last use.
+    pub fn of_proofs(self) -> TokenHash {
+        TokenHash(blake3::derive_key("shardtide 1 proofs", &self.0))
+    }
+
     /// That of a token which has never lost a right.
     fn first_revision(self) -> Revision {
         TokenHash(blake3::derive_key("shardtide 1 first revision", &self.0))

@@ -66,7 +66,7 @@ pub struct Person {
     pub subject: String,
     /// To revoke it shuts the person out. It is apart from the grant's revision, which a sign-in replaces.
     pub admission: Revision,
-    /// When the issuer gave the proof that their groups are from.
+    /// No earlier proof changes their groups. It is the date of the one that they are from, or of an admin's edit.
     pub proved_at: Date,
 }
 
@@ -190,6 +190,20 @@ impl Access {
         let is_stale = self.has_revoked(revision_of(person, grant))
             || !grant.groups.iter().eq(&self.groups_in(proof));
         is_stale && proof.proved_at >= known.proved_at && !self.is_shut_out(grant)
+    }
+
+    /// For an admin's edit that takes a group away. No proof gives that back which has been traded before, the
+    /// newest of which is of this date, or which is from an earlier second.
+    pub fn outdate_proofs(&mut self, person: TokenHash, newest: Option<Date>, Date(now): Date) {
+        if let Some(known) = self.tokens.get_mut(&person).and_then(|it| it.person.as_mut()) {
+            let Date(traded) = known.proved_at.max(newest.unwrap_or_default());
+            known.proved_at = Date(traded.saturating_add(1).max(now - now % 1000));
+        }
+    }
+
+    /// The revisions whose revocation ends a person's session, which has just been checked.
+    pub fn grounds_of_session(&self, grant: &Grant) -> Option<[Revision; 2]> {
+        Some([grant.person.as_ref()?.admission, self.issuer.as_ref()?.revision])
     }
 
     /// A new person takes the first of these that nobody has, or has left anything under. The last one is

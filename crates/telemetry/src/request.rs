@@ -12,7 +12,8 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    Cause, ContentId, Grant, IdempotencyKey, LinkId, Reach, RequestId, Right, TokenHash, VersionId,
+    Access, Cause, ContentId, Grant, IdempotencyKey, LinkId, Reach, RequestId, Revision, Right,
+    TokenHash, VersionId,
     catalog::{Attempt, Name, Signed},
     events::RequestSource,
     fixity::Date,
@@ -90,7 +91,7 @@ pub struct RequestContext {
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
     token_name: Arc<OnceLock<String>>,
-    session_end: Arc<OnceLock<Date>>,
+    session: Arc<OnceLock<(Date, [Revision; 2])>>,
     needs: Arc<Mutex<Vec<(Right, Reach)>>>,
     link: Arc<Mutex<Option<LinkUse>>>,
     fetched: Arc<Mutex<Option<Fetched>>>,
@@ -118,7 +119,7 @@ impl RequestContext {
             span,
             token: Arc::default(),
             token_name: Arc::default(),
-            session_end: Arc::default(),
+            session: Arc::default(),
             needs: Arc::default(),
             link: Arc::default(),
             fetched: Arc::default(),
@@ -195,11 +196,17 @@ impl RequestContext {
 
     /// If its token is a person's, whose entry has no expiry.
     pub fn session_end(&self) -> Option<Date> {
-        self.session_end.get().copied()
+        self.session.get().map(|it| it.0)
     }
 
-    pub fn set_session_end(&self, end: Date) {
-        self.session_end.get_or_init(|| end);
+    /// With the revisions whose revocation ends it.
+    pub fn set_session(&self, end: Date, grounds: [Revision; 2]) {
+        self.session.get_or_init(|| (end, grounds));
+    }
+
+    /// Its person may have another by now, or have been let in again.
+    pub fn has_lost_its_session(&self, access: &Access) -> bool {
+        self.session.get().is_some_and(|it| it.1.into_iter().any(|it| access.has_revoked(it)))
     }
 
     /// Whether the grant has this right there. If so, the current request goes on only for as long as it does.

@@ -35,6 +35,9 @@ const KEYS_FRESH_FOR: Duration = Duration::from_secs(300);
 /// Anybody can send a proof by a key that is unknown, and so have the keys fetched.
 const FETCHED_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 
+/// So far the issuer's clock may be ahead.
+const MOST_SKEW: Duration = Duration::from_secs(300);
+
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// Its documents and its tokens have a few KB.
@@ -181,6 +184,13 @@ impl Discovered {
     ) -> Result<Claims, openidconnect::ClaimsVerificationError> {
         let verifier = self.client.id_token_verifier().set_allowed_algs(self.algorithms.clone());
         let verifier = verifier.set_time_fn(move || now.into());
+        // A proof from the future would outrank every later one.
+        let verifier = verifier.set_issue_time_verifier_fn(move |issued| {
+            let is_plausible = SystemTime::from(issued) <= now + MOST_SKEW;
+            is_plausible
+                .then_some(())
+                .ok_or_else(|| "it is dated in the future; check the issuer's clock".into())
+        });
         let check_nonce = |given: Option<&Nonce>| match nonce {
             Some(own) if given.is_none_or(|it| it.secret() != own) => {
                 Err("it answers another request".into())
@@ -198,8 +208,7 @@ impl Discovered {
             name: all[&self.settings.name_claim].as_str().unwrap_or(&subject).into(),
             subject,
             groups: groups.iter().filter_map(Value::as_str).map(String::from).collect(),
-            // A proof from the future would outrank every later one.
-            issued: now.min(claims.issue_time().into()),
+            issued: claims.issue_time().into(),
         })
     }
 }

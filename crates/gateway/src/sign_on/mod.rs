@@ -110,6 +110,12 @@ async fn admit(
     if access.is_news(person, &proof) {
         proof.groups = access.groups_in(&proof);
         client.revise(proof).await?;
+    } else if access
+        .grant_of(person)
+        .and_then(|it| it.person)
+        .is_some_and(|it| it.proved_at < proof.proved_at)
+    {
+        client.note_proof(person, proof.proved_at).await;
     }
     let seconds = settings.session_seconds.min(most_seconds.unwrap_or(u64::MAX));
     let (access, ends) =

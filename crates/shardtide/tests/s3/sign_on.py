@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import tempfile
+import time
 import unittest
 from urllib.parse import urlsplit
 from urllib.request import urlopen
@@ -105,6 +106,31 @@ class SignOn(Case):
         ISSUER.set_groups(self.user)
         self.assertEqual(trade(ISSUER.id_token(self.user, BACK))[0], 403)
         allowed(second)
+
+    def test_no_old_proof_gives_a_group_back(self):
+        def proof(*groups):
+            ISSUER.set_groups(self.user, *groups)
+            time.sleep(1.1)  # A proof is dated to the second.
+            return ISSUER.id_token(self.user, BACK)
+
+        def groups_after(proof):
+            return trade(proof)[1]["grant"]["groups"]
+
+        first, both, last = proof(self.one), proof(self.one, self.two), proof(self.one)
+        self.assertEqual([groups_after(it) for it in (first, last, both)], [[self.one]] * 3)
+        both = proof(self.one, self.two)
+        self.assertEqual(len(groups_after(both)), 2)
+        shardtide("token", "edit", self.user, "--remove-group", self.two)
+        self.assertEqual((groups_after(both), len(groups_after(proof(self.one, self.two)))), ([self.one], 2))
+
+    def test_another_client_ends_a_sessions_transfers(self):
+        ada = Person(self.user)
+        slow = http.client.HTTPConnection(urlsplit(CLUSTER["gateways"][0]).netloc, timeout=100)
+        self.addCleanup(slow.close)
+        slow.request("PUT", "/v1/blobs", b"half", {"authorization": f"Bearer {ada.token}", "content-length": "8"})
+        self.addCleanup(trust)
+        shardtide("sign-on", "set", ISSUER.url, "--client-id=another")
+        self.assertEqual(slow.getresponse().status, 401)
 
     def test_who_is_shut_out_loses_every_session_and_link_and_signs_in_no_more(self):
         ada, proof = Person(self.user), ISSUER.id_token(self.user, BACK)
