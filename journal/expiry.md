@@ -13,7 +13,7 @@
 | the ledger's time of its event | events have no index by key |
 | **that date, and the ledger's time, which the object carries** | 7 bytes for each object |
 
-The time is put in where a row enters `objects`, which every put, undelete, uncovering and replay passes. A replay thus begins the days anew, which only keeps an object longer, and no time is ever ahead of a ledger whose clock a rebuild has set back.
+At first the time was put in where a row enters `objects`, which a replay passes too. The property tests then found that a rebuilt catalog differed from the lost one. Now the edit's outcome carries it. A rebuild sets the ledger's clock back to its backup's, so expiry is later by that much.
 An object from before version 13 has none, and goes by the cluster's date, and by the age of the ledger's clock.
 
 **Two copies of the ledger.** An expiry is marked as such in the record of edits, so that a stale copy's gives way to the other's withdrawal of the rule.

@@ -146,10 +146,6 @@ impl Txn {
     }
 
     pub(crate) fn insert_object(&mut self, name: &Name, object: &Object, attributes: &Attributes) {
-        let object = &match self.fleet().version >= ClusterVersion::V13 {
-            true => object.clone().current_by(self.now()),
-            false => object.clone(),
-        };
         let insert = sql!(
             "INSERT INTO objects VALUES ($1, $2, $3, $4)",
             path(&name.bucket, &name.key),

@@ -268,7 +268,8 @@ impl Txn {
         if request.is_some() && effect.ends.as_ref().is_some_and(is_own) {
             effect.pruned = Some(id);
         }
-        effect.begins = Some(Comeback::after(id, last.as_ref(), action.clone(), request));
+        let comeback = Comeback::after(id, last.as_ref(), action.clone(), request);
+        effect.begins = Some(Comeback { arrived: self.time_of_arrival(), ..comeback });
         Ok(removal)
     }
 

@@ -148,8 +148,13 @@ impl Txn {
         let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
         let object = object.after(last.as_ref(), self.effect_date(), self.actor_name());
-        let object = object.charged_to(self.paying_group(name));
+        let object = object.charged_to(self.paying_group(name)).arriving(self.time_of_arrival());
         Ok(object.into_version_after(newest, is_versioned))
+    }
+
+    /// For what becomes current now.
+    pub(crate) fn time_of_arrival(&self) -> Option<Duration> {
+        (self.fleet().version >= protocol::ClusterVersion::V13).then(|| self.now())
     }
 
     async fn newest_id(&mut self, name: &Name) -> Result<Option<VersionId>> {

@@ -129,7 +129,7 @@ mod tests {
         let (checksum, multipart, named, began_in, etag) = Default::default();
         let (blob, modified) = (crate::ContentId([1; 32]), std::time::UNIX_EPOCH);
         let object = Object { blob, size: 1, etag, checksum, modified, multipart, named, began_in };
-        let object = object.after(None, modified + 100 * DAY, None).current_by(10 * DAY);
+        let object = object.after(None, modified + 100 * DAY, None).arriving(Some(10 * DAY));
         let mut value = (object, Attributes::default());
         let at = |date: u32, ledger| Clocks {
             date: (modified + date * DAY).into(),

@@ -74,9 +74,9 @@ pub struct Named {
     /// The one that is [charged](crate::usage::Payer) for it. From version 13.
     #[serde(default)]
     pub group: Option<String>,
-    /// The ledger's time when it became current, or when a rebuild replayed that. From version 13.
+    /// The ledger's time that goes with `at`. From version 13.
     #[serde(default)]
-    pub current_since: Option<Duration>,
+    pub arrived: Option<Duration>,
 }
 
 impl Named {
@@ -94,7 +94,7 @@ impl Named {
             overwrite,
             came_by,
             group: None,
-            current_since: None,
+            arrived: None,
         }
     }
 }
@@ -120,18 +120,18 @@ impl Object {
         self
     }
 
-    /// It is current at this time of the ledger's, and may have been so before.
-    pub fn current_by(mut self, now: Duration) -> Object {
-        let since = &mut self.named_mut().current_since;
-        *since = Some(since.unwrap_or(now).min(now));
+    pub fn arriving(mut self, at: Option<Duration>) -> Object {
+        self.named_mut().arrived = at;
         self
     }
 
     /// When it became current. One from before version 13 counts as being as old as the ledger's clock.
     pub fn arrival(&self) -> Clocks {
-        let date = self.comeback().map_or(self.written_at().into(), |it| it.action.at);
-        let ledger = self.named.as_ref().and_then(|it| it.current_since).unwrap_or_default();
-        Clocks { date, ledger }
+        let (date, ledger) = match self.comeback() {
+            Some(comeback) => (comeback.action.at, comeback.arrived),
+            None => (self.written_at().into(), self.named.as_ref().and_then(|it| it.arrived)),
+        };
+        Clocks { date, ledger: ledger.unwrap_or_default() }
     }
 
     pub(super) fn named_mut(&mut self) -> &mut Named {

@@ -48,6 +48,9 @@ pub struct Comeback {
     pub request: Option<String>,
     /// The latest that the key had shown.
     pub last_date: SystemTime,
+    /// The ledger's time. From version 13.
+    #[serde(default)]
+    pub arrived: Option<Duration>,
 }
 
 /// What an undelete was for. It marks the version that it writes, so that a second run changes nothing.
@@ -74,7 +77,7 @@ impl Comeback {
         let place = VersionId::after(last.map(Object::place).max(Some(removed)), action.at.into());
         // A deleted value is forgotten in time, but was no later than the marker over it.
         let last_date = last.map_or(removed.made(), Object::date);
-        Comeback { place, action, request, last_date }
+        Comeback { place, action, request, last_date, arrived: None }
     }
 }
 
@@ -111,7 +114,6 @@ impl Object {
         if comeback.is_some() || self.named.is_some() {
             let named = self.named_mut();
             (named.comeback, named.undoing) = (comeback.map(Box::new), None);
-            named.current_since = None;
         }
         self
     }

@@ -21,7 +21,7 @@ fn reads_are_on_record_and_links_and_networks_can_be_limited(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, &format!("{SMALL} --gateways 2"));
     cluster.terminate(&gateway());
     let start = "gateway --config cluster/config/gateway-0.toml --trusted-proxies 127.0.0.9";
-    let _gateway = Running::of(&mut cluster.command(start));
+    let _gateway = Running::of(cluster.command(start).stderr(std::process::Stdio::null()));
     let ready = || cluster.anonymous(Method::GET, "/readyz").send();
     eventually("it is ready", || ready().is_ok_and(|it| it.status() == 200));
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/reads.py");

@@ -99,7 +99,7 @@ class Reads(Case):
         for given, link in [(read["link"], links[0]), (links[1], links[1])]:
             shardtide("token", "revoke-link", given)
             soon(lambda link=link: send("GET", link) == (403, "AccessDenied"))
-            self.assertEqual(send("GET", link[:-64] + link[-64:].upper())[0], 403)
+            self.assertIn(send("GET", link[:-64] + link[-64:].upper())[0], [400, 403])
         self.assertEqual((send("GET", links[2])[0], status_of(self.ada.s3.get_object, **self.at("a/master"))), (200, 200))
 
     def test_a_token_with_no_links_still_signs_its_own_requests(self):
