@@ -128,7 +128,6 @@ s3.put_object(Bucket='vault', Key='day/held', ObjectLockLegalHoldStatus='ON')";
     let db = Scratch::sqlite();
     let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
     boto3(&cluster, fill);
-    cluster.kill(&cluster.names());
     cluster.names().iter().for_each(|name| cluster.shift_clock(name, "+3d"));
     let later = |code: &str| {
         let head = "import boto3, botocore.config as it
