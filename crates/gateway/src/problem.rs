@@ -124,7 +124,9 @@ impl Problem {
 
 /// Gives the router's own errors, such as an unknown path or bad JSON, the same form as ours.
 pub async fn from_rejection(response: Response) -> Response {
-    let is_ours = response.headers().get(header::CONTENT_TYPE).is_some_and(|t| t == PROBLEM_JSON);
+    // The XML is for AWS's tools, which have asked for a session's keys.
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    let is_ours = kind.is_some_and(|it| it == PROBLEM_JSON || it == "text/xml");
     if is_ours || !response.status().is_client_error() {
         return response;
     }

@@ -12,6 +12,7 @@ import unittest
 from urllib.parse import urlsplit
 from urllib.request import urlopen
 
+import boto3
 from issuer import Issuer, free_port
 from privileges import Holder, api, status_of, unique
 from rig import CLUSTER, S3, Case, b3sum, client, send, shardtide
@@ -92,6 +93,10 @@ class SignOn(Case):
         self.run_as_editor("aws", "s3", "cp", __file__, f"s3://{self.bucket}/a/copy", **sts)
         self.assertIn("copy", self.run_as_editor("aws", "s3", "ls", f"s3://{self.bucket}/a/", **sts))
         self.assertEqual(shardtide("events", f"s3://{self.bucket}/a/")["by"], self.user)
+        shardtide("token", "revoke", self.user)
+        keys = boto3.client("sts", endpoint_url=sts["AWS_ENDPOINT_URL_STS"], region_name=S3["region"])
+        asked = {"RoleArn": sts["AWS_ROLE_ARN"], "RoleSessionName": "any", "WebIdentityToken": ISSUER.id_token(self.user, BACK)}
+        self.refused("AccessDenied", keys.assume_role_with_web_identity, **asked)
 
     def test_she_moves_with_her_next_sign_in_and_keeps_her_holds_and_uploads(self):
         first, blob = Person(self.user), os.urandom(10)
