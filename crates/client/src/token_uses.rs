@@ -15,6 +15,8 @@ use crate::{Client, Result};
 /// A token that is busy costs a row this often, on each gateway.
 const PRECISION: Duration = Duration::from_secs(50);
 
+const PROOF_NOTED_WITHIN: Duration = Duration::from_secs(10);
+
 const TOLD_EVERY: Duration = Duration::from_secs(10);
 
 /// Only working tokens get here, so their number bounds it.
@@ -75,7 +77,9 @@ impl Client {
     /// For a proof that has changed nothing, so that no older one does. Sign-in goes on without the ledger.
     pub async fn note_proof(&self, person: TokenHash, at: Date) {
         let note = NoteUses { uses: vec![Use { alias: person.of_proofs().alias(), at }] };
-        tokio::time::timeout(crate::SILENT_AFTER, self.call(&note)).await.ok();
+        if !self.is_ledger_away() {
+            tokio::time::timeout(PROOF_NOTED_WITHIN, self.call(&note)).await.ok();
+        }
     }
 
     /// By each token's [alias](TokenHash::alias).

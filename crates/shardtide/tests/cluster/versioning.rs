@@ -128,7 +128,10 @@ s3.put_object(Bucket='vault', Key='day/held', ObjectLockLegalHoldStatus='ON')";
     let db = Scratch::sqlite();
     let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
     boto3(&cluster, fill);
-    cluster.names().iter().for_each(|name| cluster.shift_clock(name, "+3d"));
+    // The gateway comes last, so that it has heard no clock that is still behind.
+    let mut names = cluster.names();
+    names.sort_by_key(|it| it.starts_with("gateway"));
+    names.iter().for_each(|name| cluster.shift_clock(name, "+3d"));
     let later = |code: &str| {
         let head = "import boto3, botocore.config as it
 s3 = boto3.client('s3', config=it.Config(retries={'total_max_attempts': 20}))";
