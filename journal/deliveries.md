@@ -13,3 +13,4 @@ No list from a real camera's or offloader's program was tried, only ones written
 A browser saves no download that has the page's own headers. A ticket in the address would have been a new kind of link, to be logged, revoked and forbidden. So the page posts a form with its token, and that becomes the same `GET` as any client's.
 
 **The search** goes through the folder's keys from the page, 1,000 to a request. An index of every part of every name would be the ledger's largest.
+Those requests took 2.5 s for 100,000 keys and 34 s for 1,000,000, on SQLite in a lightly optimised build on a very busy machine. A ZIP of 1,000 tiny files took 0.7 s and 0.6 s in those buckets.

@@ -18,4 +18,6 @@ An object from before version 13 has none, and goes by the cluster's date, and b
 
 **Two copies of the ledger.** An expiry is marked as such in the record of edits, so that a stale copy's gives way to the other's withdrawal of the rule.
 
+**Its speed.** A rule deleted 300 keys a second of 100,000, and 250 of 1,000,000, over 30 s each: on SQLite, in a lightly optimised build on a very busy machine. It leaves the lock to uploads for two thirds of the time, and waits for the nodes every 2 s. Only the rules' prefixes are searched.
+
 **Not built:** a rule with a `Date`. It would take every new file at once, and no second clock can confirm it.

@@ -24,6 +24,20 @@ A gateway whose disk refuses keeps 64 batches in memory.
 **A read by ID has no name,** and `get` reads only so. A join at the time of the search would miss a name that has been deleted since, and a name that the client gives could be false. So the coordinator looks up to ten names up as it saves the batch, outside the lock.
 A copy counts as a read of its source, or a copy to one's own folder would hide the trail.
 
+## What it costs
+
+Once each, on SQLite, in a lightly optimised build on a machine with ten times as much work as cores. Each read is of another object, in folders of 1,000.
+
+| reads and objects | 100,000 | 1,000,000 |
+| --- | --- | --- |
+| saving them all from a gateway's files | 3.3 s | 42 s |
+| bytes for each: in those files; in the ledger | 317; 186 | 320; 188 |
+| `reads` of a key in a folder; of an ID; of one editor's 1,000 | 0.03; 0.02; 0.07 s | 0.02; 0.02; 0.05 s |
+| `reads` of a prefix at the bucket's top, which goes through all its batches | 0.4 s | 4.9 s |
+| `token revoke-link` | 0.03 s | 0.04 s |
+
+What recording costs a read, and saving costs an upload, was not timed.
+
 ## Links
 
 A link is known by 64 bits of a hash of its signature, in lower case. To revoke one revokes a token that is derived from that, so it reaches a gateway that is cut off, ends transfers and outlasts the ledger with no new code. It takes 40 bytes of the view for good.

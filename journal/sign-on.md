@@ -31,6 +31,9 @@ The gateway trades the code, since the pages may load nothing from elsewhere. Th
 
 **Not built:** an issuer that insists on a client's secret, groups that only its `userinfo` gives, refresh tokens, logging out at the issuer, and forgetting a person. The list of tokens has room for about 25,000.
 
+**A trial with the AWS CLI** signed 50 editors of five projects in, moved one, capped a project, found who had read a master, and shut one out. It showed that a refusal reached AWS's tools as JSON, which they couldn't read: the tests had only ever let them in.
+Not tried: a second make of issuer, 3,000 people who sign in within minutes, and a session through a failover or a change of the join secret.
+
 ## What it brings in
 
 `openidconnect` has no feature left to drop: with none on it still takes about 70 crates, among them `rsa`, `p256` and `serde_with`. `cargo deny check licenses advisories sources` passes, against the advisories of 1 January 2027.
