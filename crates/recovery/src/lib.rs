@@ -489,14 +489,20 @@ impl Rebuild {
 
     async fn decide(&mut self) -> Result<Progress> {
         let mut decided = claims::decide(&self.progress, &self.consent);
+        // One of each volume, since the operator would otherwise have to scan again for each.
+        let mut unread = BTreeMap::new();
         for Stripe { id, root, .. } in self.progress.unread.clone() {
             if !self.consent.volumes.contains(&id.volume) && !self.can_read_a_copy(root).await? {
-                decided = Err(anyhow!(
-                    "can't read stripe {id}; look at the nodes' disks. If it has rotted, add \
-                     --abandon-volumes {}",
-                    id.volume
-                ));
+                unread.insert(id.volume, format!("stripe {id}"));
             }
+        }
+        if !unread.is_empty() {
+            let volumes = Vec::from_iter(unread.keys().map(ToString::to_string)).join(",");
+            decided = Err(anyhow!(
+                "can't read {}; look at the nodes' disks. If it has rotted, add \
+                 --abandon-volumes {volumes}",
+                Vec::from_iter(unread.into_values()).join(", nor ")
+            ));
         }
         let progress = match decided {
             Ok(()) => self.progress.advanced(0, None, Stage::Clearing),

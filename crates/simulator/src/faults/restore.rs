@@ -210,7 +210,7 @@ impl Faults {
                     .truth
                     .unreadable_garbage(cluster)
                     .into_iter()
-                    .find(is_named)
+                    .filter(is_named)
                     .map(|it| it.volume),
             );
             // And if over f shards have really failed, or for recovery-2d. To give up a blob would take
