@@ -34,6 +34,12 @@ Single runs of an optimised build on an idle machine. The figures are uploads' p
 | 20 | before | 845; 289 | 1,071; 342 | 30,001; 6,417 | 30,001; 4,141 | uploads gave up |
 | 20 | with it | 813; 276 | 705; 280 | 892; 386 | 3,698; 2,436 | none did |
 
+## All the nodes made their checkpoints at once
+
+That left a spike of 2 to 4 s, for reads too, about 65 s into every run. Our first guess was the scrub, whose first round began on every node a minute after its start, with 16,000 reads of the ledger. That was so, and it is now spread over 270 s. But it came 15 s too early to be the spike.
+
+Sixty uploads a second for 65 s are about 4,096, and a flash store makes a checkpoint after 4,096 records. Every node gets one for each stripe, so all thousand flushed in the same second. No quorum can go round that, on separate machines either. Each store now draws its limit from 3,072 to 5,120.
+
 ## Stripes that only wait give their memory up
 
 The pool for saving has about 100 MB for each core, and a stripe is charged four times its size. So on [real machines](where-time-goes.md) six cores at 70 MB/s could wait only 2 s for slow nodes, and then refused uploads while they were idle.
@@ -60,3 +66,9 @@ In that page's model, with three seeds each, out of 64 uploads a second:
 
 The middle column's excuse was 12 s. The last row is what it costs: a gateway can't tell such a queue from a wait until its clients time out. With tries of 60 s all 32 are still saved.
 Asking that a quarter less gets done than usual kept that row at 27 to 31, but waits of 5 s then starved the cluster as before.
+
+## Left
+
+- **The record of edits costs the coordinators about 1.5 cores at this rate,** from 50 s after a switch. Each of the first volume's 1,000 holders fetches every row, and each page is decoded, encrypted and signed anew, since no two begin at the same row. So it falls in the later phases and not in the calm. Pages that end at agreed rows could be cached.
+- A gateway that restarts loses what it has kept, and an absence of over two minutes is healed as before.
+- A client that hangs up at the door, with its body unread, is still noticed only once it is let in.

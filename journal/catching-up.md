@@ -81,7 +81,9 @@ A debug build of the packaged fleet on PostgreSQL, on one machine at a load of a
 | 40 | 5,000 | 1 blob | 2.9 s | 43.6 s |
 | 10 | 10,100 | 10,000 blobs | 19.2 s | |
 
-That is 520 blobs a second. At 40 PB a day has 576,000 blobs, so a backup of a day takes about 20 minutes. But those blobs had one stripe each, and a master has 38. The rows are read twice, from each of the first volume's 1,000 holders: about 0.3 TB each time, which is 4 minutes at 10 Gbit/s.
+On 100 nodes at a load of 300, catching up with one blob took 1.9 s with 500 blobs and 1.3 s with 5,000, where a scan took 8 s and 59.
+
+The last row is 520 blobs a second. At 40 PB a day has 576,000 blobs, so a backup of a day takes about 20 minutes. But those blobs had one stripe each, and a master has 38. The rows are read twice, from each of the first volume's 1,000 holders: about 0.3 TB each time, which is 4 minutes at 10 Gbit/s.
 
 ## What it has not made needless
 

@@ -55,6 +55,16 @@ A fleet of 8a78b3d5 was [rolled](../tests/regression/upgrading/a-ledger-rolls-fr
 
 [The script for a busy ledger](../tests/regression/deploying/a-busy-ledger-fails-over-for-nothing.py) ran for 15 minutes at loads of 260 to 430, which came from builds and tests and not from its own spinners. No role changed. It then ran for its hour on cc34f8d3, on two cores with four spinners each, while the machine's load was 120 to 2,190. It saved 6,950 blobs, none failed, and no role changed.
 
+The seven faults ran three times more, with lightly optimised builds at loads of 100 to 420. The first round was on cc34f8d3, and the others had the standby's lookups. No upload failed or got 503 at its first try, and nothing had to catch up.
+
+| longest stall, s | power | frozen | cut off | PostgreSQL frozen | syncs hang | syncs take 1 s | the standby's do |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 7.1 | 7.3 | 6.7 | 5.5 | 10.9 | 6.1 | 6.0 |
+| second | 6.3 | **10.6** | 7.9 | 7.1 | 9.6 | 8.7 | 3.2 |
+| third | 6.1 | 8.3 | 7.7 | 8.8 | 8.3 | 9.5 | 5.2 |
+
+In the run that missed, a calm upload took 0.9 s, and not 0.04. Reads' p99 in the first four faults was 3.9 to 5.1 s in the first round, and 3.0 to 4.1 in the others.
+
 ## A standby answers lookups
 
 At first this was not built, since reads wait out 10 s anyway. But on separate machines a failover stalled reads by ID for 6.3 s, and with two ledger machines off a gateway served only what it had seen before.
