@@ -173,7 +173,8 @@ impl Node {
             in_step().await;
             availability.query_unsettled(self, lost, silent).await
         };
-        tokio::join!(self.check_root_to_decode(*stripe), query).0?;
+        // It may have been deleted, and then its caller tries the other decoders too.
+        tokio::try_join!(self.check_root_to_decode(*stripe), query.map(Ok))?;
 
         let mut state = state_of(&availability, stripe.id.number);
         state.wanted.extend(

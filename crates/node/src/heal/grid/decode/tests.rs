@@ -142,6 +142,21 @@ async fn a_holder_that_a_decode_has_left_out_does_not_wait_for_its_last_delivery
     }
 }
 
+/// Its caller goes on to two more decoders, and each would wait as long.
+#[tokio::test]
+async fn a_stripe_that_the_ledger_lacks_is_refused_without_waiting_for_a_silent_holder() {
+    const QUERY_LULL: Duration = Duration::from_secs(4);
+    let (node, others, mut call) = decoder(0).await;
+    others.rosters.lock().remove(0);
+    let silent = Router::new(Arc::new(()))
+        .exchange(|_, calls: Many<InventoryQuery>, _| each(calls, |_| std::future::pending()));
+    let address = stand_in::serve(silent.build()).await;
+    others.rosters.lock()[0].addresses.insert(NodeId(NEW + 11), &address);
+    call.stripe.root.0[0] ^= 1;
+    let answer = timeout(QUERY_LULL, node.decode(call, Party::Cluster)).await;
+    assert!(matches!(answer, Ok(Err(RpcError::Invalid(_)))), "{answer:?}");
+}
+
 #[tokio::test]
 async fn only_so_much_is_kept_for_holders_that_have_yet_to_begin_healing() {
     const SLIVER: usize = 1 << 20;
