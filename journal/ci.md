@@ -104,3 +104,51 @@ The two leavers held 4.5 and 4.3 MB at the end, which is what moved. So the plan
 | 3ddd0065 | a load of up to 450 | 29 min | a simulated change that the first fix of [stripes-1](bugs/stripes-1.md) made late; and [sync-gap](bugs/sync-gap.md) |
 
 The record of times has the new tests from the last of these.
+
+## After two refusals
+
+CI had refused two commits running, each for one test of 3,181. So the tests in real time were run again and again with new seeds, each in its own namespaces and on a disk in memory, and the simulator's seeds twice.
+**Other work kept the CPU pressure at 80 to 97%, where CI has 25 to 50%.** No time was stolen. A cluster test that fails now keeps its processes' logs in `target/tmp`.
+
+| built from | what ran | passed | failed |
+| --- | --- | --- | --- |
+| cc34f8d3, with the fix of two-margins | `judged::`, but for the ten changes | 392 | 8, all `a_leaver_and_a_helper_lose_index_files`, of its 11 runs |
+| the same | most other cluster tests, once | 511 | none |
+| the same | the regression scripts, once | 64 | none |
+| the same | the failovers, the packaged fleet, their scripts and the drills, twice | 77 | the six drills, once |
+| the same | `decisions` | 226 | none |
+| the same | the first hundred seeds, and two cases | 2 | seed 92 |
+| 618ba34d, with woken-gateway's fix | `seeds` | 16 | seed 33, and seed 1 of `busy-ledger` |
+| 38fdf67a, with twice-read's fix | `judged::`, but for those that lose index files | 107 | the ten changes, in their only run |
+| b678f7b7, with the fix of the date | `decisions` | 233 | none |
+
+The table leaves out 42 runs that couldn't start PostgreSQL, during 20 minutes in which the machine's `/dev/null` had the wrong mode.
+
+| failure | cause | could CI meet it? |
+| --- | --- | --- |
+| `wiped_nodes_count_against_f…`, in CI | **The product:** [two-margins](bugs/two-margins.md) | It did. So could any test with two coordinators that relies on `status` |
+| stalls of over 10 s in the drills and with lost index files | **The product:** [twice-read](bugs/twice-read.md). Those tests weren't run again with the fix | If an upload's duplicate meets a switch in a bad moment |
+| late changes with lost index files | It had a third of the three or four cores that it uses. It is now charged 12 | Only beside much else |
+| the ten changes | Probably **the product:** [deleted-decode](bugs/deleted-decode.md) | Yes. It takes no starvation |
+| seed 92 | **The product:** [woken-gateway](bugs/woken-gateway.md). The fix deals that seed anew, so its passing shows little | With any deal |
+| `busy-ledger`, seed 1 | The simulator counted an undelete after its grace as a refusal. The change was not run | With any deal |
+| `fast_clocks`, seen by another run | **The product.** A date that is derived from the last change was ahead by the time between two readings in that change's transaction. It now leaves a transaction's 5 s out, and passed 30 runs of 30 | Yes |
+| `full_disks_go_on_taking_deletions…`, seen by another run | The test took it that every node has the key | Yes |
+| seed 33 | **Not fixed.** See below | With a rare deal |
+
+**Seed 33.** A holder's identity files had rotted when the ledger was rebuilt, and it came out as retired while it had the only copy of four shards of a new stripe. That is within f, since the node had failed, and no blob was lost.
+But the simulator demands that no retired node be needed. By reading, `NewFleet::switched` keeps such a node only if no other has anything of its slice, and here others may have had older stripes. That was not confirmed, and there is no test.
+
+**Seen by another run, and not traced here:** in seed 6 of `real-delay` a rebuild was refused, safely, because a node with the remnant of a zeroed file still counted as salvaging.
+**Suspected, and not met:** `the_primary_is_killed` passed twice, and the first test of `snapshots.rs` once, which proves nothing.
+
+### The time
+
+CI took 28.7 minutes: 6 for the build, 12.5 for the first phase, 5.5 for the judged tests, and 4.7 in which the disk's lane ran alone. The tests use 23,000 s of processor time, which is 12 minutes of all 32 cores. So 18 minutes can't be had by planning.
+
+| option | |
+| --- | --- |
+| **The computing tests go by their length, and a new one counts as long** | A new one used to be put last, with one seed at a time, and the judged tests wait for the last. The record lacked 38 of them |
+| Three eighths of the cores for real time while anything waits to compute | Worse in the replay: 18.1 minutes after the build, against 16.6. The timed lane is the longest, and must never be kept short |
+| Five of the disk's tests on disks in memory | Not taken. It would save about four minutes, but they have found a bug that only a real disk shows |
+| Making the simulator or a cluster cheaper | One profile of each was flat: no symbol had over 7% |

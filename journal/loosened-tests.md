@@ -244,3 +244,25 @@ Another reader took four later changes, also by reading alone.
 | c67b9ab6: a test of a loss waits until its first stripe is certified | The old test was wrong. As strict for a certified stripe | **Still missing:** too many holders of an uncertified stripe are wiped and rejoin, also in a held change |
 | 57fa626b: a slow copy waits until refusals end | **Not approved. The old test was right,** and showed [a bug](bugs/fresh-copy.md) | The bug has since been fixed, and the old test restored |
 | the fuzzer's sound calls get 5 s | The old test was wrong, since small decodes now wait for ticks. But mutated decodes were abandoned too soon | All calls that wait for ticks get 1 s, the others 50 ms as before, and the loop is bounded |
+
+## After cc34f8d3
+
+Read by somebody who wrote none of them. Nothing was run for it.
+
+| change | verdict |
+| --- | --- |
+| 8e4c4abd: the fuzzer's waits | Stricter than before it, since a mutated sum or decode is now awaited, and a sound call that is never answered fails. Any other sound call must still be answered within 50 ms in one of 1,000 tries |
+| 8e4c4abd: only the slow copy after a restart waits for refusals to end | Stricter than 57fa626b, and looser than the first test. **Restored** by b3225c22, which fixed the bug |
+| b3225c22: the last poll of `what_came_before_dates_that_show_nothing…` lacks the old voter | The old test was wrong: that voter had been steady since before the doubt, and so ruled a pause out. As strict, together with the new test, which has that poll with and without a leap |
+| three tests of S3's refusals ask for `aws:kms`, and `test_fixed_settings.py` expects `AES256` | They follow the product. As strict, and a customer's key must still be refused |
+| `rows.rs` and the coordinator's rig make encrypted roots | As strict for new blobs, with the same limits. The 4 KB are no longer shown for a plain blob, which also has a row in `plain_leases` |
+| `versioning.py`: a rule may have `Days` | It follows the product. Three refusals take the place of one |
+| `stored/check.py` lists newer fields | As strict. Each must have its default |
+| a hard disk is charged one seek for each piece; an extent ends only with a long blob | They follow the product, and are as exact. The first shortens the bound. Its measurement was not checked |
+| the bound's time for the record of edits; D12's expected failure; `node_secrets.rs` lists two more calls | As strict. The old figure stays for version 12 and plain pages, and the lists are still exact |
+| a storm's uploads each name a folder | It keeps the storms' workload. So no storm has small blobs that share an extent |
+
+**Nobody else has read** these two, which are the reader's own:
+
+- `assert_saved`, in `node`'s `edits.rs`, decrypts with the keys of all four nodes. A key is used once a quorum has it, and the test may fill the fourth's disk first. As many nodes must have each row.
+- A simulated undelete that the ledger turns down isn't recorded once its grace may have ended. The judge took it for a refusal. Within the grace it is recorded as before.
