@@ -12,6 +12,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [tests/regression](../../tests/regression) that is expected to show it** | | |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
+| [whole-mirror-1](whole-mirror-1.md) | open | A mirror gives back a right that the second site has taken away | `scripts/repros whole-mirror-1` | |
+| [whole-mirror-2](whole-mirror-2.md) | open | A mirrored token gets what the second site's own group allows | `scripts/repros whole-mirror-2` | |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | | | **Open, with a test that is expected to fail** | | |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
