@@ -135,12 +135,9 @@ s3.put_object(Bucket='vault', Key='day/held', ObjectLockLegalHoldStatus='ON')";
     let later = |code: &str| {
         let head = "import boto3, botocore.config as it
 s3 = boto3.client('s3', config=it.Config(retries={'total_max_attempts': 20}))";
-        shell(
-            &cluster,
-            &format!(
-                "FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f +3d python3 -B - <<'END'\n{head}\n{code}\nEND"
-            ),
-        )
+        // The command `faketime` would fail if a killed process with its ID had left a semaphore.
+        let clock = "LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME=+3d FAKETIME_DONT_FAKE_MONOTONIC=1";
+        shell(&cluster, &format!("{clock} python3 -B - <<'END'\n{head}\n{code}\nEND"))
     };
     cluster.operate("ls s3://plain").ok();
     later(
