@@ -279,12 +279,12 @@ fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
     // The smallest piece of a download takes all the memory that there is for reading.
     let gateway = SmallGateway::start(&cluster, 2);
     let links = || gateway.measure("connections");
-    eventually("it has two links to each node, and one to the coordinator", || links() == 41);
+    eventually("it has three links to each node, and one to the coordinator", || links() == 61);
     cluster.freeze(&[frozen]);
 
     let request = cluster.request(Method::GET, &blob.path()).header("range", "bytes=0-1499999");
     assert!(request.send().unwrap().bytes().unwrap() == blob.bytes()[..1_500_000]);
-    assert_eq!(links(), 41, "the read waited until the link had failed");
+    assert_eq!(links(), 61, "the read waited until the link had failed");
     let fetched = gateway.measure("network_received_bytes_total{purpose=\"download\"}");
     assert!(fetched < 5_000_000, "{fetched} bytes were fetched");
     let read = cluster.count("node", "disk_read_bytes", "download");
