@@ -79,6 +79,18 @@ It is meant to wait only while the nodes are slow, so that a change gets those c
 - A node fails a whole call if one of its stripes is withdrawn, or has another root. So a withdrawal must drop only its own slivers, and a second try must go alone.
 - Without the common volume, stripes meet on only half of their holders, which saves a third of the calls and not over half (computed).
 
+## A lone request's calls
+
+They had only been [computed](read-leases.md#measured). These were counted on a tenth of 1,000 nodes, in one run of 7 to 12 requests, at a load of 300.
+
+| | without renewals | renewals, at the rate that this machine managed | all | the bar |
+| --- | --- | --- | --- | --- |
+| a put of 1 MB | 1,274 | 227, at 2.2 a second | **1,501** | 1,450 |
+| an S3 put | 1,531 | 437, at 1.4 | **1,968** | 1,650 |
+| a HEAD | 11 | 85, at 7.2 | 96 | |
+
+The bars are for requests 150 ms apart, which the puts couldn't keep to here. With the HEAD's share of renewals they would take 1,359 and 1,616.
+
 ## Left
 
 - A call still costs half as much again as the floor. What remains is flat at both ends.
