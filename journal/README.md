@@ -182,6 +182,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns.
 - [after-the-redesigns](after-the-redesigns.md): the main job timed with the new upload path, pacing, leases and encryption.
 - [attacks-on-version-13](attacks-on-version-13.md): what independent tests found in the new order of uploads, the mirror and catching up.
+- [attacks-on-keys-and-rights](attacks-on-keys-and-rights.md): what an independent test tried on the keys, rights, quotas, sign-on, the rewrite and expiry.
 - [attacks-on-the-upload-path](attacks-on-the-upload-path.md): what an independent test found in late certification, detours and read leases.
 
 ## Old words

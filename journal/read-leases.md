@@ -74,6 +74,26 @@ Two in three of the simulator's drawn scenarios run with `read-leases always`, a
 
 Each planted lapse is found within two seeds. The first attempt at late grants froze the members at a random moment, and missed its lapse in 24 tries, so it now holds the renewal at the ledger's check.
 
+## On real processes
+
+[An independent test](../tests/regression/rebuild/two-ledgers-under-a-read-lease.py) runs two copies of the ledger, each with a coordinator and a gateway that reads and writes all the time.
+In each round a standby is promoted while the old primary runs on, three times in ten without its last commits. One or two faults go with that: four members pause, three restart, all other nodes restart, either gateway or the old coordinator pauses,
+either gateway is cut off from some members or from all other nodes, or a change begins. No read, listing or 404 may lack a write that was confirmed or shown before it began.
+
+| program | nodes | rounds | reads answered | writes confirmed | wrong answers |
+| --- | --- | --- | --- | --- | --- |
+| 737c6c34 | 20, with `always` | 42 | 29,788 | 4,478 | 0 |
+| 737c6c34 | 64, with `auto` | 8 | 3,116 | 373 | 0 |
+| about 7f632c4f | 20 | 12 | 8,232 | 1,103 | 0 |
+| cc34f8d3, with writers that tell no group | 20 | 10 | 6,517 | 1,072 | **47, in two rounds** |
+
+So a round finds that lapse about one time in five. In 17 of the 62 the new side confirmed a write within 3 s of the old side's last answer by name. These were debug builds, at a load of 300 to 650, and the last 54 rounds had priority over it.
+Another 58 rounds of earlier drafts had no wrong answer either, 12 of them on SQLite. But those drafts missed the planted lapse in 26 rounds on PostgreSQL, and found it once in nine on SQLite.
+A new ledger's first commit reaches the lease by the next renewal, with no write at all, so the window is short. And an old primary that had itself just been promoted often fenced its successor first.
+
+The [promise check](promise-checks.md#cc34f8d3) also ran 137 scenarios with `read-leases always`, which takes nine nodes. Those pause, kill and cut off gateways, coordinators and nodes, and no name's history was out of order.
+Not tried: wrong or stopped clocks, a machine that is put back with its memory, and members on separate machines.
+
 ## Measured
 
 Calls for one request on 1,000 nodes and PostgreSQL, counted on a tenth of the nodes. It is one run of a debug build, on a machine at a load of 240, so its times say little.
