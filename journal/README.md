@@ -51,6 +51,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [grid-repair](grid-repair.md): why on the grid survivors do the work, and what that needs at 40 PB.
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
 - [long-runs](long-runs.md): copying and reading back on hard disks with few seeks, and a bound that counts the rest.
+- [hard-disk-week](hard-disk-week.md): shared extents and a faster fill, which are built but not merged.
 - [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.
 - [slow-helpers](slow-helpers.md): finding the node that holds a rebuild up, and doing without it.
 - [sums-at-scale](sums-at-scale.md): a large fleet's repair with fewer dials, and whole machines.
