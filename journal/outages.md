@@ -74,6 +74,9 @@ The same faults as at the top, on a debug build at a load of 150 to 300, togethe
 | two machines cut off for 70 s | 31; 4.5 | 2 |
 | one cut off for 40 s, and 20 s later another | 30; 2.1 | 4 |
 
+A second round, on a lightly optimised cc34f8d3 at a load of about 340, **missed the aim of 5 s:** the stalls were 9.4, 8.9 and 74 s. No upload failed, and no node was left without shards.
+The first two outages began with uploads of 4.4 and 2.8 s at most. The stalls came 30 s later, when the change for the failed nodes began to rebuild. In the third the ledger's own Patroni was starved too. We take it that the fleet lacked processors for that change.
+
 That fleet stores so little that the wait is its least, 30 s. With two machines cut off for 20 s, four clients each sent 601 MB of 600, where they had sent 685 to 1,083 and one had failed. No change began.
 
 ## What is left
