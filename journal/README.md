@@ -37,6 +37,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 
 - [planner](planner.md): volumes, and a balanced plan that moves little.
 - [pacing-a-change](pacing-a-change.md): spreading a change over the time that crashes would not need, and what it costs the processors.
+- [what-a-change-waits-for](what-a-change-waits-for.md): the stages of the slowest uploads in a change, and where its processor time goes.
 - [change-at-scale](change-at-scale.md): why editors felt a change on 2,000 nodes, and what is left of that.
 - [tail-latency](tail-latency.md): how the ledger left a change's slowest uploads, and what priorities would gain.
 - [outages](outages.md): a volume that opens round an outage, and how long a rack is waited for.

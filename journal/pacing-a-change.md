@@ -72,6 +72,6 @@ Each has its own evidence, since a holder sees only its own calls. Merging them 
 ## Left, and not built
 
 - **Don't go round a leaver while this node's own processors are full.** That is the loop above. Connections now starve less, but nothing breaks it.
-- **Ask only about the moving shards that a sum needs.** A rebuilder dials every leaver and successor, which by our count is 9,000 of a week's 14,400 dials.
 - **Small fetches for repair from the page cache,** as [this patch](patches/cached-repair-reads.patch) does. It saves a helper two wakings.
-- **Spreading a crashed leaver's slices over many successors** was ruled out by reasoning. Every successor would then rebuild, and each dials every moving node: 46,000 dials for those 9,000. It should follow the second item.
+
+Since then a rebuilder [asks about fewer shards](what-a-change-waits-for.md), and [a machine's successors are scattered](planner.md#the-design).
