@@ -24,7 +24,7 @@ In the first run 24 s of repair's went on clearing pages, which the host had yet
 
 ## At 400 a minute
 
-Two runs had their stages printed. In one, the five slowest uploads all began 0.5 to 0.7 s after `epoch advance` was started. In the other three of the five did, the two slowest among them. Times are in ms:
+Two runs had their stages printed. In one, the five slowest uploads all began 0.5 to 0.8 s after `epoch advance` was started. In the other, three of the five did, the two slowest among them. Times are in ms:
 
 | an upload | ms | the body | its stripes | their check | the ledger | the mark |
 | --- | --- | --- | --- | --- | --- | --- |
