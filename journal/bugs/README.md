@@ -12,8 +12,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [tests/regression](../../tests/regression) that is expected to show it** | | |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
-| [whole-mirror-1](whole-mirror-1.md) | open | A mirror gives back a right that the second site has taken away | `scripts/repros whole-mirror-1` | |
-| [whole-mirror-2](whole-mirror-2.md) | open | A mirrored token gets what the second site's own group allows | `scripts/repros whole-mirror-2` | |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | | | **Open, with a test that is expected to fail** | | |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
@@ -318,6 +316,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Fixed: access** | | |
 | [sign-on-1](sign-on-1.md) | fixed | An old ID token gives back a group that was taken away | `test_no_old_proof_gives_a_group_back` | a small write for each new proof |
 | [sign-on-2](sign-on-2.md) | fixed | A transfer outlives a session that a new client has ended | `test_another_client_ends_a_sessions_transfers` | none |
+| [whole-mirror-1](whole-mirror-1.md) | fixed | A mirror gives back a right that the second site has taken away | `a_token_that_both_sites_have_edited_keeps_nothing_that_either_took` | none |
+| [whole-mirror-2](whole-mirror-2.md) | fixed | A mirrored token gets what the second site's own group allows | `no_token_joins_a_group_that_the_second_site_has_or_may_make` | none |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
 | [F1b](F1b.md) | fixed | A working node's secret could fill every gap with forgeries | `one_working_nodes_secret_loses_no_blob_in_a_change` | an early delivery is sent twice; a few lookups |
 | [F1d](F1d.md) | fixed | A rebuild lost track of some nodes' secrets | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record and in the record of edits; `retire` calls the nodes |

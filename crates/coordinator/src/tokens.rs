@@ -82,19 +82,17 @@ async fn mirror_access(txn: &mut Txn, MirrorAccess { entries }: MirrorAccess) ->
         return Err(RpcError::invalid("those are too many tokens for one transaction").into());
     }
     txn.access().check_room()?;
-    let mut free = vec![];
     for entry in entries {
         // As with a token that is made here, nobody gets what an earlier one has left under its name.
-        if let Mirrored::Token { token, grant } = &entry
+        if let Mirrored::Token { token, grant, .. } = &entry
             && !txn.access().lists(*token)
             && txn.access().is_news_from_mirror(&entry) == Ok(true)
             && (txn.has_holds(&grant.name).await? || !txn.disown_multiparts(&grant.name).await?)
         {
             continue;
         }
-        free.push(entry);
+        txn.access_mut().take_from_mirror(entry);
     }
-    free.into_iter().for_each(|it| txn.access_mut().take_from_mirror(it));
     Ok(())
 }
 

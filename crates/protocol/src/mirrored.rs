@@ -9,20 +9,33 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Grant, Permit, Right, TokenHash,
+    Access, Grant, Permit, Revision, Right, Role, TokenHash,
+    access::revision_of,
     catalog::{BucketSetting, BucketSettings, Rule, Versioning},
     encoding::encode,
     fixity::Date,
-    rights::Group,
+    rights::{Group, new_revision, takes_anything_away},
     sign_on::Issuer,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Mirrored {
-    Revoked { token: TokenHash },
-    Group { name: String, group: Group },
-    Issuer { issuer: Issuer },
-    Token { token: TokenHash, grant: Box<Grant> },
+    Revoked {
+        token: TokenHash,
+    },
+    Group {
+        name: String,
+        group: Group,
+    },
+    Issuer {
+        issuer: Issuer,
+    },
+    /// With its groups' revisions, which tell them from others of their names.
+    Token {
+        token: TokenHash,
+        grant: Box<Grant>,
+        groups: Vec<Revision>,
+    },
 }
 
 impl fmt::Display for Mirrored {
@@ -79,11 +92,20 @@ impl Access {
         let groups =
             groups.map(|(name, it)| Mirrored::Group { name: name.clone(), group: it.clone() });
         let issuer = self.issuer().cloned().map(|issuer| Mirrored::Issuer { issuer });
-        let tokens = self
-            .tokens
-            .iter()
-            .filter(|it| !it.1.role.has(Right::Operate) && !it.1.has_expired(now));
-        let tokens = tokens.map(|(&token, it)| Mirrored::Token { token, grant: it.clone().into() });
+        let tokens =
+            self.tokens.iter().filter(|it| !self.is_run_by(it.1) && !it.1.has_expired(now));
+        let tokens = tokens.map(|(&token, grant)| {
+            let standing = |name: &String| {
+                let revision = self.groups.get(name)?.revision;
+                (!self.has_revoked(revision)).then(|| (name.clone(), revision))
+            };
+            let (names, groups) = grant.groups.iter().filter_map(standing).unzip();
+            Mirrored::Token {
+                token,
+                grant: Grant { groups: names, ..grant.clone() }.into(),
+                groups,
+            }
+        });
         let (mut parts, mut bytes) = (Vec::<MirrorAccess>::new(), 0);
         for entry in revoked.chain(groups).chain(issuer).chain(tokens) {
             let has_room = |it: &MirrorAccess| {
@@ -126,24 +148,61 @@ impl Access {
                 }
                 _ => Ok(true),
             },
-            Mirrored::Token { token, grant } => self.is_new_grant(*token, grant),
+            Mirrored::Token { token, grant, groups } => self.is_new_grant(*token, grant, groups),
         }
     }
 
-    fn is_new_grant(&self, token: TokenHash, grant: &Grant) -> Result<bool, String> {
+    fn is_run_by(&self, grant: &Grant) -> bool {
+        let mut groups = grant.groups.iter().filter_map(|it| self.groups.get(it));
+        grant.role.has(Right::Operate) || groups.any(|it| runs_the_cluster(&it.permits))
+    }
+
+    /// This cluster's grant, if each site has taken something from the token.
+    fn rival_of(&self, token: TokenHash, grant: &Grant) -> Option<&Grant> {
+        self.tokens.get(&token).filter(|own| {
+            let own = revision_of(token, own);
+            own != revision_of(token, grant) && !self.has_revoked(own)
+        })
+    }
+
+    fn is_new_grant(
+        &self,
+        token: TokenHash,
+        grant: &Grant,
+        groups: &[Revision],
+    ) -> Result<bool, String> {
         let (name, known) = (&grant.name, self.tokens.get(&token));
-        let revision = crate::access::revision_of(token, grant);
+        let revision = revision_of(token, grant);
         if self.has_revoked(token) || self.has_revoked(revision) || known == Some(grant) {
             return Ok(false);
         }
         grant.check().map_err(|why| why.to_string())?;
-        let mut groups = grant.groups.iter().filter_map(|it| self.groups.get(it));
+        if let Some(own) = self.rival_of(token, grant) {
+            let people = own.person.as_ref().zip(grant.person.as_ref());
+            let may_stay = (own.role == Role::None && own.groups.is_empty())
+                || !takes_anything_away(own, grant)
+                || people.is_some_and(|(here, there)| here.proved_at >= there.proved_at);
+            return match may_stay {
+                true => Err(format!(
+                    "both sites have edited the token {name}; check its rights at the copy"
+                )),
+                false => Ok(true),
+            };
+        }
+        let is_first_sites = |group: &String| {
+            self.groups.get(group).is_some_and(|it| groups.contains(&it.revision))
+                || known.is_some_and(|it| it.groups.contains(group))
+        };
         let admission = |it: &Grant| it.person.as_ref().map(|it| it.admission);
         let is_shut_out_here = known.and_then(admission).is_some_and(|own| {
             self.has_revoked(own) && admission(grant).is_none_or(|it| !self.has_revoked(it))
         });
-        if grant.role.has(Right::Operate) || groups.any(|it| runs_the_cluster(&it.permits)) {
+        if self.is_run_by(grant) {
             Err(format!("the token {name} would run the copy"))
+        } else if let Some(group) = grant.groups.iter().find(|it| !is_first_sites(it)) {
+            Err(format!(
+                "the token {name} is in the group {group}, which is not the same at the copy"
+            ))
         } else if self.named(name).is_ok_and(|it| it != token) {
             Err(format!("the copy has a token {name} of its own"))
         } else if is_shut_out_here {
@@ -160,8 +219,22 @@ impl Access {
             Mirrored::Revoked { token } => self.replay_revocation(token),
             Mirrored::Group { name, group } => self.replay_group(name, Some(group)),
             Mirrored::Issuer { issuer } => self.replay_issuer(Some(issuer)),
-            Mirrored::Token { token, grant } => self.replay_grant(token, *grant),
+            Mirrored::Token { token, grant, .. } => match self.rival_of(token, &grant).cloned() {
+                Some(own) => self.take_all_from(token, own, &grant),
+                None => self.replay_grant(token, *grant),
+            },
         }
+    }
+
+    /// Each of the two grants may have a right that the other site has taken away.
+    fn take_all_from(&mut self, token: TokenHash, mut own: Grant, theirs: &Grant) {
+        self.revoked.insert(revision_of(token, &own));
+        (own.role, own.scopes, own.groups) = (Role::None, vec![], vec![]);
+        own.revision = Some(new_revision());
+        if let Some((here, there)) = own.person.as_mut().zip(theirs.person.as_ref()) {
+            here.proved_at = there.proved_at;
+        }
+        self.tokens.insert(token, own);
     }
 }
 
@@ -202,7 +275,10 @@ impl BucketSettings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{EventCursor, Role, rights::SetGroup};
+    use crate::{
+        EventCursor,
+        rights::{EditToken, SetGroup, TokenChange},
+    };
 
     fn grant(site: &mut Access, secret: &str, name: &str, role: Role, groups: &[&str]) {
         let groups = groups.iter().map(|&it| it.into()).collect();
@@ -250,7 +326,51 @@ mod tests {
         let before = second.clone();
         mirror(&first, &mut second);
         let grant = Grant::new("eve", Role::Operator).into();
-        second.take_from_mirror(Mirrored::Token { token: TokenHash::of("e"), grant });
+        second.take_from_mirror(Mirrored::Token {
+            token: TokenHash::of("e"),
+            grant,
+            groups: vec![],
+        });
+        assert_eq!(second, before);
+    }
+
+    #[test]
+    fn a_token_that_both_sites_have_edited_keeps_nothing_that_either_took() {
+        let leave = |site: &mut Access, groups: &[&str]| {
+            let remove_groups = groups.iter().map(|&it| it.into()).collect();
+            let change = TokenChange { remove_groups, ..TokenChange::default() };
+            let edit = EditToken { name: "ada".into(), change, now: Date(0) };
+            site.edit_token(&edit, EventCursor([0; 20])).unwrap();
+        };
+        for (at_copy, left) in [(&["a", "b"][..], &["c"][..]), (&["a"], &[])] {
+            let (mut first, mut second) = (Access::default(), Access::default());
+            ["a", "b", "c"].iter().for_each(|it| allow(&mut first, it, "read:reels"));
+            grant(&mut first, "a", "ada", Role::None, &["a", "b", "c"]);
+            mirror(&first, &mut second);
+            leave(&mut second, at_copy);
+            leave(&mut first, &["b"]);
+            mirror(&first, &mut second);
+            assert_eq!(second.check("a").unwrap().groups, left);
+            let settled = second.clone();
+            mirror(&first, &mut second);
+            assert_eq!(second, settled);
+        }
+    }
+
+    #[test]
+    fn no_token_joins_a_group_that_the_second_site_has_or_may_make() {
+        let (mut first, mut second) = (Access::default(), Access::default());
+        allow(&mut first, "staff", "read:reels");
+        grant(&mut first, "a", "ada", Role::None, &["staff"]);
+        allow(&mut second, "staff", "write:reels");
+        let before = second.clone();
+        mirror(&first, &mut second);
+        let grant = Grant { groups: vec!["admins".into()], ..Grant::new("eve", Role::None) }.into();
+        second.take_from_mirror(Mirrored::Token {
+            token: TokenHash::of("e"),
+            grant,
+            groups: vec![],
+        });
         assert_eq!(second, before);
     }
 }

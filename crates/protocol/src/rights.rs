@@ -211,7 +211,7 @@ impl TokenChange {
     }
 }
 
-fn takes_anything_away(old: &Grant, new: &Grant) -> bool {
+pub(crate) fn takes_anything_away(old: &Grant, new: &Grant) -> bool {
     let is_lower =
         |old: Option<u64>, new: Option<u64>| new.unwrap_or(u64::MAX) < old.unwrap_or(u64::MAX);
     !new.reaches_all_of(old)
