@@ -6,6 +6,7 @@
 
 **`put --mhl`** reads a file once more for the list's hashes, and takes its content ID in the same pass. So the bytes that match the list are the ones that are saved. A list that is cut short, or has an entry with no hash that we know, is refused.
 No list from a real camera's or offloader's program was tried, only ones written from the two formats' descriptions.
+A list of 100,000 missing files took 7 s, and one of 1,000,000 took 112 s, once each on a very busy machine.
 
 **S3's XXHASH64 is not built.** The S3 library has no field for it in a completion, a listing of parts or an object's attributes, so it would have worked only for small files.
 

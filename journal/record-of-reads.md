@@ -22,6 +22,8 @@ A gateway keeps no note of what it has saved, and a crash, a failover and a rebu
 A gateway whose disk refuses keeps 64 batches in memory.
 
 **A read by ID has no name,** and `get` reads only so. A join at the time of the search would miss a name that has been deleted since, and a name that the client gives could be false. So the coordinator looks up to ten names up as it saves the batch, outside the lock.
+A gateway's files are encrypted under the join secret. At first they showed names and IDs, which the test of what disks show found. The timings below are from before that.
+
 A copy counts as a read of its source, or a copy to one's own folder would hide the trail.
 
 ## What it costs

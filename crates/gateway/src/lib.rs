@@ -111,7 +111,7 @@ impl Gateway {
             tracing::warn!("{}", plain_http::ONLY_LOOPBACK);
         }
         Ok(Arc::new(Gateway {
-            reads: reads::Recorder::start(config.name.clone(), config.reads_folder)?,
+            reads: reads::Recorder::start(config.name.clone(), config.reads_folder, &secrets)?,
             trusted_proxies: config.trusted_proxies,
             name: config.name,
             hosts: config.hosts,

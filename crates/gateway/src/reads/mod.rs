@@ -1,5 +1,6 @@
 //! The [record of reads](protocol::reads): noting each, and searching them.
 
+mod line_keys;
 mod recorder;
 mod spool;
 

@@ -19,7 +19,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    BatchId, Cause, ClusterId, ClusterVersion,
+    BatchId, Cause, ClusterId, ClusterVersion, Secrets,
     reads::{HasReads, Read, SaveReads},
 };
 use tokio::{
@@ -27,7 +27,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::spool::{MOST_BYTES, Spool};
+use super::{
+    line_keys::LineKeys,
+    spool::{MOST_BYTES, Spool},
+};
 
 /// Reads that may wait for the disk: ten seconds of the busiest gateway's.
 const QUEUED: usize = 50_000;
@@ -58,11 +61,13 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn start(gateway: String, folder: PathBuf) -> io::Result<Recorder> {
+    pub fn start(gateway: String, folder: PathBuf, secrets: &Secrets) -> io::Result<Recorder> {
         let (jobs, queue) = sync_channel(QUEUED);
         let (unqueued, saving, missed, disk_failures, failed_saves) = Default::default();
-        let failures = Counter::clone(&disk_failures);
-        thread::Builder::new().name("reads".into()).spawn(|| work(folder, queue, failures))?;
+        let (keys, failures) = (LineKeys::new(secrets), Counter::clone(&disk_failures));
+        thread::Builder::new()
+            .name("reads".into())
+            .spawn(|| work(folder, keys, queue, failures))?;
         Ok(Recorder { gateway, jobs, unqueued, saving, missed, disk_failures, failed_saves })
     }
 
@@ -156,13 +161,18 @@ async fn count_saved<F: Future<Output = Result<bool>>>(
     Ok(least)
 }
 
-fn work(folder: PathBuf, jobs: Receiver<(ClusterId, Job)>, failures: Counter) {
+fn work(folder: PathBuf, keys: LineKeys, jobs: Receiver<(ClusterId, Job)>, failures: Counter) {
     let (mut current, mut synced) = (None::<(ClusterId, Spool)>, Instant::now());
     loop {
         match jobs.recv_timeout(SYNC_EVERY) {
             Ok((cluster, job)) => {
                 current.take_if(|it| it.0 != cluster);
-                let open = || (cluster, Spool::open(folder.join(cluster.to_string()), MOST_BYTES));
+                let open = || {
+                    (
+                        cluster,
+                        Spool::open(folder.join(cluster.to_string()), keys.clone(), MOST_BYTES),
+                    )
+                };
                 job(&mut current.get_or_insert_with(open).1);
             }
             Err(RecvTimeoutError::Timeout) => {}

@@ -1,4 +1,4 @@
-//! A gateway's own copy of its reads: a folder with a file of JSON lines for each batch.
+//! A gateway's own copy of its reads: a folder with a file of encrypted JSON lines for each batch.
 //!
 //! A read is written as it begins, so a crash leaves it in the open file, which the next start closes. Batches
 //! stay after they have been saved, in case the ledger loses them.
@@ -17,7 +17,9 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Some three million reads. Beyond it the oldest go, saved or not.
+use super::line_keys::LineKeys;
+
+/// Some two million reads. Beyond it the oldest go, saved or not.
 pub const MOST_BYTES: u64 = 1 << 30;
 
 /// What a file takes at least.
@@ -60,11 +62,12 @@ impl Batch {
         }
     }
 
-    /// A line that is torn or damaged counts as a read that was missed.
-    fn read_from(path: &Path) -> io::Result<Batch> {
+    /// A line that is torn, damaged or from a withdrawn secret counts as a read that was missed.
+    fn read_from(path: &Path, keys: &LineKeys) -> io::Result<Batch> {
         let mut batch = Batch::default();
         for line in fs::read(path)?.split(|&it| it == b'\n').filter(|it| !it.is_empty()) {
-            batch.add(serde_json::from_slice(line).unwrap_or(Line::Missed(1)));
+            let line = keys.decrypt(line).and_then(|it| serde_json::from_slice(&it).ok());
+            batch.add(line.unwrap_or(Line::Missed(1)));
         }
         Ok(batch)
     }
@@ -107,6 +110,7 @@ struct Open {
 
 pub struct Spool {
     folder: PathBuf,
+    keys: LineKeys,
     most_bytes: u64,
     /// Without it, all is kept in memory.
     lock: Option<File>,
@@ -118,9 +122,9 @@ pub struct Spool {
 }
 
 impl Spool {
-    pub fn open(folder: PathBuf, most_bytes: u64) -> Spool {
+    pub fn open(folder: PathBuf, keys: LineKeys, most_bytes: u64) -> Spool {
         let (lock, open, closed, bytes, failures) = Default::default();
-        let mut spool = Spool { folder, most_bytes, lock, open, closed, bytes, failures };
+        let mut spool = Spool { folder, keys, most_bytes, lock, open, closed, bytes, failures };
         let outcome = spool.take_over();
         spool.check(outcome);
         spool
@@ -145,7 +149,8 @@ impl Spool {
         let path = self.folder.join(OPEN);
         if path.exists() {
             let lost = |_| Batch { is_lost: true, ..Default::default() };
-            let (batch, file) = (Batch::read_from(&path).unwrap_or_else(lost), File::open(path));
+            let (batch, file) =
+                (Batch::read_from(&path, &self.keys).unwrap_or_else(lost), File::open(path));
             let (repeats, file) = (Batch::default(), self.check(file));
             self.open = Some(Open { batch, repeats, file, is_synced: false });
             self.close();
@@ -188,7 +193,8 @@ impl Spool {
         let Some(open) = self.open.as_mut().filter(|_| !lines.is_empty()) else { return };
         let mut text = vec![];
         for line in lines {
-            serde_json::to_writer(&mut text, &line).expect("it is plain data");
+            let json = serde_json::to_vec(&line).expect("it is plain data");
+            text.extend(self.keys.encrypt(json).bytes());
             text.push(b'\n');
             open.batch.add(line);
         }
@@ -261,7 +267,7 @@ impl Spool {
         if let Some(batch) = &closed.in_memory {
             return Batch::clone(batch);
         }
-        let batch = Batch::read_from(&self.folder.join(closed.name()));
+        let batch = Batch::read_from(&self.folder.join(closed.name()), &self.keys);
         self.check(batch).unwrap_or(lost)
     }
 
@@ -303,12 +309,14 @@ mod tests {
     #[test]
     fn a_crash_loses_no_read_that_was_written_and_a_torn_line_is_counted() {
         let folder = tempfile::tempdir().unwrap();
-        let mut spool = Spool::open(folder.path().into(), MOST_BYTES);
+        let mut spool = Spool::open(folder.path().into(), LineKeys::of(&[1]), MOST_BYTES);
         [0].into_iter().chain(0..502).for_each(|nth| spool.add(read(nth), 0));
         spool.add(read(502), 7);
         spool.use_file(|file| file.write_all(br#"{"read":{"at"#));
         drop(spool);
-        let [first, last] = &all(&mut Spool::open(folder.path().into(), MOST_BYTES))[..] else {
+        let [first, last] =
+            &all(&mut Spool::open(folder.path().into(), LineKeys::of(&[1]), MOST_BYTES))[..]
+        else {
             panic!("there are two batches")
         };
         assert_eq!(first.reads[0], Read { requests: 2, bytes: 20, ..read(0) });
@@ -322,7 +330,8 @@ mod tests {
     #[test]
     fn a_full_spool_drops_its_oldest_and_the_next_still_names_it() {
         let folder = tempfile::tempdir().unwrap();
-        let (mut spool, mut ids) = (Spool::open(folder.path().into(), 3 * BLOCK), vec![]);
+        let (mut spool, mut ids) =
+            (Spool::open(folder.path().into(), LineKeys::of(&[1]), 3 * BLOCK), vec![]);
         for nth in 0..5 {
             spool.add(read(nth), 0);
             spool.close();
@@ -338,7 +347,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("file");
         fs::write(&file, "").unwrap();
-        let mut spool = Spool::open(file, MOST_BYTES);
+        let mut spool = Spool::open(file, LineKeys::of(&[1]), MOST_BYTES);
         for nth in 0..=MOST_IN_MEMORY as u64 {
             spool.add(read(nth), 0);
             spool.close();

@@ -220,9 +220,10 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
     let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     // Only `fleet up` serves these, and `fleet_ledger` looks for them there.
-    // fleet_ledger.rs looks for these.
     let of_machines = ["shardtide_ledger_backup_", "shardtide_ledger_server_"];
     let words = words.filter(|word| !of_machines.iter().any(|it| word.starts_with(it)));
+    // Only `mirror` serves this, and its tests read it there.
+    let words = words.filter(|&word| word != "shardtide_mirror_lag_seconds");
     for metric in words.filter(|word| word.starts_with("shardtide_")) {
         // One that has a series for each sick node has none now, and only its type is given.
         let forms = match metric {

@@ -43,10 +43,9 @@ fn the_record_outlasts_a_gateways_crash_and_the_ledger_and_shows_what_both_have_
         let at = format!("Bucket='reels', Key='{key}'");
         boto3(&cluster, &format!("s3.put_object({at})\ns3.get_object({at})"));
     };
-    let file_with = |key: &str| {
-        let has = |text: String| text.contains(&format!("reels/{key}"));
+    let written = || {
         let all = files(&cluster.path("cluster/data/gateway-0/coordinators.reads"));
-        all.into_iter().find(|it| fs::read_to_string(it).is_ok_and(has))
+        Vec::from_iter(all.into_iter().filter(|it| it.metadata().is_ok_and(|it| it.len() > 0)))
     };
     let outline = || {
         let word = |it: &Value| it["names"][0].as_str().unwrap_or("gap").to_owned();
@@ -54,8 +53,9 @@ fn the_record_outlasts_a_gateways_crash_and_the_ledger_and_shows_what_both_have_
     };
     read("first");
     assert_eq!(outline(), "reels/first");
+    let of_first = written();
     read("second");
-    eventually("it is on the gateway's disk", || file_with("second").is_some());
+    eventually("it is on the gateway's disk", || written().len() > of_first.len());
     cluster.kill(&gateway());
     cluster.start(&gateway());
     assert_eq!(outline(), "reels/first reels/second");
@@ -68,7 +68,7 @@ fn the_record_outlasts_a_gateways_crash_and_the_ledger_and_shows_what_both_have_
     };
     rebuild(&|| {});
     assert_eq!(outline(), "reels/first reels/second");
-    rebuild(&|| fs::remove_file(file_with("first").unwrap()).unwrap());
+    rebuild(&|| of_first.iter().for_each(|it| fs::remove_file(it).unwrap()));
     assert_eq!(outline(), "gap reels/second");
 }
 
