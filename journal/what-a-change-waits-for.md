@@ -57,10 +57,30 @@ They were not timed apart, but each has its own column.
 
 Signed pages could be shared instead. But holders ask from different rows, so each would store rows twice, or make many more calls. That was not built.
 
+## On 500 machines
+
+One run of each, on 38fdf67a, which has scattered successors and neither of those two changes. At 400 a minute healing was even: half of the new machines had finished at 73 s, and the last at 87.
+Uploads' p99 went from 1.7 s to 3.6, around the switch again, while the coordinators sent 34 MB/s of control traffic.
+
+At 4,000 a minute the change missed its bound of 187 s. All 32 new machines were full, each with five nodes on one core. These are the means of one node's counters on each, for its whole life:
+
+| | calls served | MB stored |
+| --- | --- | --- |
+| inventory queries from other nodes | **11,000** | |
+| uploads' puts | 10,000 | 161 |
+| fetches for reads | 7,000 | |
+| audits | 4,900 | |
+| its own copies; rebuilds | | 90; 34 |
+
+So they served more queries than puts, each on 1,100 connections, and uploads brought more bytes than the change did. Every pass that starts over asks all the moving nodes again, and these logged over 5,000 such passes.
+2,810 followed a failed sum, and 763 a refusal as an unknown caller, while the ledger was overloaded. They also called 608 different peers slow. A full node sees everybody as late,
+and [nothing yet stops it](pacing-a-change.md#left-and-not-built) from going round them. That is our reading of the counts: no profile was taken.
+
 ## What is left, the likeliest gain first
 
 1. **Keep each row's removals beside it,** so that a page is signed without decoding its rows. That is the likely use of those 20 s.
 2. **Trace the mark at the switch.** Without that second, fleet-2000's slowest uploads took about 250 ms.
 3. **Slow a short change on full processors.** Work of under 30 s is only spread, and at the peak repair took 8 to 10 cores in seconds 8 to 14, with a bound of 45.
-4. Repair on the old nodes is flat. No function has a tenth of its 38 s.
-5. There are still four rules for calling a peer slow.
+4. **Let a pass that starts over keep the answers that it has,** and call no peer slow from a full machine.
+5. Repair on the old nodes is flat. No function has a tenth of its 38 s.
+6. There are still four rules for calling a peer slow.
