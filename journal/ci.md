@@ -134,6 +134,7 @@ The table leaves out 42 runs that couldn't start PostgreSQL, during 20 minutes i
 | `busy-ledger`, seed 1 | The simulator counted an undelete after its grace as a refusal. The change was not run | With any deal |
 | `fast_clocks`, seen by another run | **The product.** A date that is derived from the last change was ahead by the time between two readings in that change's transaction. It now leaves a transaction's 5 s out, and passed 30 runs of 30 | Yes |
 | `full_disks_go_on_taking_deletions…`, seen by another run | The test took it that every node has the key | Yes |
+| `commands_outlast_a_rebuild…`, in a whole run of 05fbce14 | **The product, and not fixed:** [late-memos](bugs/late-memos.md) | It did |
 | seed 33 | **Not fixed.** See below | With a rare deal |
 
 **Seed 33.** A holder's identity files had rotted when the ledger was rebuilt, and it came out as retired while it had the only copy of four shards of a new stripe. That is within f, since the node had failed, and no blob was lost.
@@ -152,3 +153,5 @@ CI took 28.7 minutes: 6 for the build, 12.5 for the first phase, 5.5 for the jud
 | Three eighths of the cores for real time while anything waits to compute | Worse in the replay: 18.1 minutes after the build, against 16.6. The timed lane is the longest, and must never be kept short |
 | Five of the disk's tests on disks in memory | Not taken. It would save about four minutes, but they have found a bug that only a real disk shows |
 | Making the simulator or a cluster cheaper | One profile of each was flat: no symbol had over 7% |
+
+The record has since got 535 tests that it lacked, from busy runs. On it the replay gives 18.5 minutes after the build, so about 24.5 in all. **No whole run has been timed with it.**

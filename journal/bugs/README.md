@@ -980,6 +980,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [usage-4](usage-4.md) | fixed | `undelete --since` beyond the grace period brings back another value |
 | [usage-5](usage-5.md) | fixed | `get -r` overwrites a renamed master, and exits with 0 |
 | [deleted-decode](deleted-decode.md) | fixed | successors waited 15 s to be told that a stripe had been deleted |
+| [late-memos](late-memos.md) | open | a scan is refused if the ledger is lost just after it has caught up |
 | [twice-read](twice-read.md) | fixed | a repeated upload waited 5 s for slow nodes after every switch |
 | [two-margins](two-margins.md) | fixed | `maintenance` was refused just after `status` had shown a full margin |
 | [woken-gateway](woken-gateway.md) | fixed | a gateway that had been paused stalled its first upload, and failed it |
