@@ -95,4 +95,6 @@ The bars are for requests 150 ms apart, which the puts couldn't keep to here. Wi
 
 - A call still costs half as much again as the floor. What remains is flat at both ends.
 - `fleet up` doesn't fork its nodes. They would become the forker's children, which operators' scripts would notice, and the gain with a few nodes to a core is unmeasured.
-- The interval as a function of idle time was timed only together with that patch. The table's rows have fixed intervals, of which 80 ms is what the function gives at that load.
+- **The change at the peak has got worse, and this work may be why.** [Two later runs](what-a-change-waits-for.md) had the calm at 143; 308 and 147; 309 ms, but the change's p99 at 60 s and 12 s, where it had been 4.
+  Other changes came in between, and none was tried alone. But on full processors the longest pause is now 140 ms and not 200, marks cut pauses short, and slow rounds of marks no longer serve many uploads each. All three cost capacity just then.
+  Time that first: a longer `LONGEST`, and a least gap between a gateway's rounds of marks while its puts are slow. The unfinished change in the runs of the patch may have been the same thing.
