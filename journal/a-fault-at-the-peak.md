@@ -38,7 +38,16 @@ Single runs of an optimised build on an idle machine. The figures are uploads' p
 
 That left a spike of 2 to 4 s, for reads too, about 65 s into every run. Our first guess was the scrub, whose first round began on every node a minute after its start, with 16,000 reads of the ledger. That was so, and it is now spread over 270 s. But it came 15 s too early to be the spike.
 
-Sixty uploads a second for 65 s are about 4,096, and a flash store makes a checkpoint after 4,096 records. Every node gets one for each stripe, so all thousand flushed in the same second. No quorum can go round that, on separate machines either. Each store now draws its limit from 3,072 to 5,120. That cause is inferred from the count, and the workload has not been timed since.
+Sixty uploads a second for 65 s are about 4,096, and a flash store makes a checkpoint after 4,096 records. Every node gets one for each stripe, so all thousand flushed in the same second. No quorum can go round that, on separate machines either. Each store now draws its limit from 3,072 to 5,120. We inferred that cause from the count, and the spike went with it.
+
+One run on 32 cores, with both and with the other changes of that day:
+
+| p99, ms | calm | coordinator | rack | after |
+| --- | --- | --- | --- | --- |
+| uploads | 196 | 189 | 258 | 186 |
+| reads | 151 | 93 | 205 | 133 |
+
+The worst is 1.36 times the calm's. No upload gave up. The run on 20 cores was not repeated. Each run on this page had one warning from the load's generator, which we didn't keep.
 
 ## Stripes that only wait give their memory up
 

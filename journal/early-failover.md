@@ -63,7 +63,7 @@ The seven faults ran three times more, with lightly optimised builds at loads of
 | second | 6.3 | **10.6** | 7.9 | 7.1 | 9.6 | 8.7 | 3.2 |
 | third | 6.1 | 8.3 | 7.7 | 8.8 | 8.3 | 9.5 | 5.2 |
 
-In the run that missed, a calm upload took 0.9 s, and not 0.04. Reads' p99 in the first four faults was 3.9 to 5.1 s in the first round, and 3.0 to 4.1 in the others.
+In the run that missed, a calm upload took 0.9 s, and not 0.04. Three more runs of that fault, with an optimised build among twelve fleets on 32 cores, stalled for 6.0 to 6.9 s. Reads' p99 in the first four faults was 3.9 to 5.1 s in the first round, and 3.0 to 4.1 in the others.
 
 ## A standby answers lookups
 

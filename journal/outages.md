@@ -77,6 +77,8 @@ The same faults as at the top, on a debug build at a load of 150 to 300, togethe
 A second round, on a lightly optimised cc34f8d3 at a load of about 340, **missed the aim of 5 s:** the stalls were 9.4, 8.9 and 74 s. No upload failed, and no node was left without shards.
 The first two outages began with uploads of 4.4 and 2.8 s at most. The stalls came 30 s later, when the change for the failed nodes began to rebuild. In the third the ledger's own Patroni was starved too. We take it that the fleet lacked processors for that change.
 
+A third round had an optimised build of later that day, with twelve such fleets alone on 32 cores. Three runs of each stalled uploads for 3.1, 3.2 and 4.7 s; 3.1, 3.4 and 4.2; and 1.4, 1.4 and 1.8. None had a 503 or left a node without shards.
+
 That fleet stores so little that the wait is its least, 30 s. With two machines cut off for 20 s, four clients each sent 601 MB of 600, where they had sent 685 to 1,083 and one had failed. No change began.
 
 ## What is left
