@@ -134,7 +134,7 @@ The table leaves out 42 runs that couldn't start PostgreSQL, during 20 minutes i
 | `busy-ledger`, seed 1 | The simulator counted an undelete after its grace as a refusal. The change was not run | With any deal |
 | `fast_clocks`, seen by another run | **The product.** A date that is derived from the last change was ahead by the time between two readings in that change's transaction. It now leaves a transaction's 5 s out, and passed 30 runs of 30 | Yes |
 | `full_disks_go_on_taking_deletions…`, seen by another run | The test took it that every node has the key | Yes |
-| `commands_outlast_a_rebuild…`, in a whole run of 05fbce14 | **The product, and not fixed:** [late-memos](bugs/late-memos.md) | It did |
+| `commands_outlast_a_rebuild…`, in a whole run of 05fbce14 | **The product:** [late-memos](bugs/late-memos.md) | It did |
 | seed 33 | **Not fixed.** See below | With a rare deal |
 
 **Seed 33.** A holder's identity files had rotted when the ledger was rebuilt, and it came out as retired while it had the only copy of four shards of a new stripe. That is within f, since the node had failed, and no blob was lost.

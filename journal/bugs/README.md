@@ -980,7 +980,6 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [usage-4](usage-4.md) | fixed | `undelete --since` beyond the grace period brings back another value |
 | [usage-5](usage-5.md) | fixed | `get -r` overwrites a renamed master, and exits with 0 |
 | [deleted-decode](deleted-decode.md) | fixed | successors waited 15 s to be told that a stripe had been deleted |
-| [late-memos](late-memos.md) | open | a scan is refused if the ledger is lost just after it has caught up |
 | [twice-read](twice-read.md) | fixed | a repeated upload waited 5 s for slow nodes after every switch |
 | [two-margins](two-margins.md) | fixed | `maintenance` was refused just after `status` had shown a full margin |
 | [woken-gateway](woken-gateway.md) | fixed | a gateway that had been paused stalled its first upload, and failed it |
@@ -1001,6 +1000,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [warden-4](warden-4.md) | fixed | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
 | [warden-5](warden-5.md) | fixed | a standby that has heard of a lost timeline never follows the next primary |
 | [fresh-copy](fresh-copy.md) | fixed | a copy of a new object is refused just after all nodes have restarted |
+| [late-memos](late-memos.md) | fixed | a scan is refused if the ledger is lost just after it has caught up |
 | [last-slice](last-slice.md) | fixed | a sound successor's last slice stalls among sick nodes, and the change is late |
 | [waited-commit](waited-commit.md) | fixed | a commit that had waited for the ledger certified a blob that was lost meanwhile |
 | [weak-detour](weak-detour.md) | fixed | an upload was confirmed though its first stripes lay in a volume beyond f |
