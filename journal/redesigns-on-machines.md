@@ -41,7 +41,7 @@ The machines were not those of the earlier table, whose figures are in brackets.
 | **Healing,** on 32 new machines: half; 90%; the last | 73; 75; 87 s | **none had finished** (30 of 40 had, by 74 s) |
 | up to the 90%: computing; sending; on disk; stolen; waiting | 10; 14; 2; 8; 67% | 32; 42; 0; 22; 3% |
 | waiting for | the repair rate, which they kept to for 86% of that time | nothing: they were full |
-| why the last were last | slower machines: 47% and 28% of the last two was stolen | all were. Each had 790 MB to get on one core, beside the uploads, and one logged 645 times that it went round a slow peer |
+| why the last were last | slower machines: 47% and 28% of the last two was stolen | all were. Each had about 680 MB to get on one core, beside the uploads, and one logged 645 times that it went round a slow peer |
 | **Reading back,** on about 380 machines: half; 90%; the last | 85; 89; 91 s | 82; 98; **over 212 s** |
 | up to the 90%: computing; sending; on disk; stolen; waiting | 5; 9; 2; 7; 77% | 26; 36; 4; 12; 23% |
 | why the last were last | no reason: one sample | slower machines. The last five were never idle, with 24 to 31% stolen |
@@ -61,10 +61,10 @@ The earlier figures at the peak leave out three gateways that had over 45% stole
 1. **The ledger is the limit, on a machine of which half is stolen.** Stripes flowed, and the answers came 12 to 60 s later. The refusals said "too many uploads for the ledger", where they had said "for the network to the nodes". Clients then timed out and sent all again.
    On one machine PostgreSQL is no round trip away, and the benchmarks use SQLite, so nothing there had shown it.
 2. **Scattering successors works.** At the usual rate all new machines ended within 14 s of each other, and no stripe was decoded. At the peak it made them all late, where it had been a quarter of them, but each also had twice the earlier work for its one core.
-3. **Coordinators sent up to 46 MB/s** to nodes, most likely the record of edits.
+3. **Coordinators sent up to 43 MB/s** to nodes, most likely the record of edits.
 
 ### Our mistakes
 
 - The peak's load began while the first run was still reading its blobs back, and its `fsck` ran on into the second's calm. That cost the first run 14 of its 15 stalls of over 5 s. The other was an upload of 5.2 s at the switch.
-- Starting the newcomers and planning took 47 s at the peak, and the nodes filled meanwhile, so the repair rate was 2.3 MB/s, where it had been 1.4. That makes the two changes hard to compare.
+- Starting the newcomers and planning took 47 s at the peak, and the nodes filled meanwhile, so the repair rate was 2.3 MB/s, where it had been about 1.4. That makes the two changes hard to compare.
 - We gave the machines back before the second run had read everything back, so **that run doesn't show that nothing was lost.** The first read back all 2,085.
