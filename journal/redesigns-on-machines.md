@@ -59,7 +59,7 @@ The earlier figures at the peak leave out three gateways that had over 45% stole
 ### What it shows
 
 1. **The ledger is the limit, on a machine of which half is stolen.** Stripes flowed, and the answers came 12 to 60 s later. The refusals said "too many uploads for the ledger", where they had said "for the network to the nodes". Clients then timed out and sent all again.
-   On one machine PostgreSQL is no round trip away, and the benchmarks use SQLite, so nothing there had shown it.
+   [The waits](bugs/peak-ledger.md) look like a queue for its lock. On one machine PostgreSQL is no round trip away, and the benchmarks use SQLite, so nothing there had shown it.
 2. **Scattering successors works.** At the usual rate all new machines ended within 14 s of each other, and no stripe was decoded. At the peak it made them all late, where it had been a quarter of them, but each also had twice the earlier work for its one core.
 3. **Coordinators sent up to 43 MB/s** to nodes, most likely the record of edits.
 
