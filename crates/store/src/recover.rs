@@ -94,6 +94,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         Loaded::FromSecondCopy => writer.checkpoints.rewrite_index(),
         Loaded::Lost => rebuild_index(&mut writer, &names)?,
     }
+    let adopted = Vec::from_iter(shared.index.read().files().filter(|_| !has_index).cloned());
     let mut replay = Replay {
         writer: &mut writer,
         shared: &shared,
@@ -126,6 +127,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     shared.damaged.lock().note_rot(doubted_before);
     let missing = replace_missing_files(&mut writer, &names)?;
     set_files_aside(&shared, &names, has_index, &missing)?;
+    set_aside_if_removed_from(&shared, adopted);
     newest.iter_mut().for_each(|newest| writer.checkpoints.amend(newest));
     if !missing.is_empty() {
         writer.doubt(missing, true);
@@ -281,6 +283,21 @@ fn set_files_aside(
         }
     }
     Ok(())
+}
+
+/// A rebuilt index is ahead of the log. So a removal may have been replayed on a file that is newer
+/// than it, and the record that put those slivers back may have been missed.
+fn set_aside_if_removed_from(shared: &Shared, adopted: Vec<Arc<SliceFile>>) {
+    if !shared.aside.lock().has_blocks() {
+        return;
+    }
+    for file in adopted {
+        let now = shared.index.read().file(file.partition);
+        let mut aside = shared.aside.lock();
+        if now.is_none_or(|now| !file.held.is_subset(&now.held)) && !aside.has(file.name()) {
+            aside.add(Remnant::file(file.name(), false));
+        }
+    }
 }
 
 fn is_after(remnant: &Remnant, position: Position) -> bool {
