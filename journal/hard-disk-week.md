@@ -11,7 +11,7 @@ Issue 90 is built but **not merged.** It is in [a patch](patches/hard-disk-week.
 | 5 | [D12](bugs/D12.md). Sparse files are not merged | |
 | 6 | Nothing | |
 
-It also fixes [stale-removal](bugs/stale-removal.md), in two lines of `store/src/recover.rs` that can go in alone.
+It brought [stale-removal](bugs/stale-removal.md) to light, which has been fixed without it.
 
 ## Before it can be merged
 

@@ -32,6 +32,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
 | [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | | | **Fixed: lost or denied data** | | |
+| [stale-removal](stale-removal.md) | fixed | A start that could read neither its index nor a record deleted a file that it needed | `a_file_outlasts_a_removal_that_is_older_than_it` | some space comes back later after a lost index |
 | [editor-10](editor-10.md) | fixed | An old `rclone crypt` took a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | it gets 503 for an empty folder beside a lost object |
 | [ruin-4](ruin-4.md) | fixed | Flash that had lost its log and its slice files never healed if it was over half full | `flash_whose_log_and_entries_are_both_ruined_heals_after_the_wait` | it heals only after `--delete-after` |
 | [recovery-2i](recovery-2i.md) | fixed | A rehearsed rebuild spoke for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
@@ -612,7 +613,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D4](D4.md) | no promise broken | Stalls of 7 to 17 s on slow disks and after a power cut. One on a saturated machine is [C6](C6.md) | – | – |
 | [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
 | [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
-| [stale-removal](stale-removal.md) | open | A start that can read neither its index nor a record deletes a file that it needs | – | – |
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
 | [read-all](read-all.md) | the test was wrong | A test read a blob that its own load had deleted | – | – |
 | [B4](B4.md) | fixed | A rebuild brought back deleted blobs | – | – |
