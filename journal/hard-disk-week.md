@@ -15,7 +15,31 @@ It brought [stale-removal](bugs/stale-removal.md) to light, which has been fixed
 
 ## Before it can be merged
 
-1. **`simulator 5 --rot` fails,** and 17 of the 18 tests in `seeds` pass. Five nodes crash just after two others have found rot. Those two then rebuild for 12 s, and the change takes 12.8 s against a bound of 11.9. Seeds 0 to 23 pass without the patch. We don't know whether it is the cause, or has only changed what the seed draws: run some hundred seeds on both.
+1. Run the simulator's tests, and some hundred seeds of `--rot`. The patch has [a fix for seed 5](#why-seed-5-was-late), which changes when Red Stuff decodes.
 2. Run `scripts/pin`. The pins of the messages are stale.
 3. Build it, and run clippy and all tests. It has been rebased twice since it was last built. The recovery suite, the judged workloads, the simulator's storms and the rolling upgrade never ran with it, and its real-time tests were not stressed.
 4. Measure `big-slices` and `hard-disks` on a quiet machine. **The patch shortens the bound** on the strength of counted seeks alone.
+
+## Why seed 5 was late
+
+With the patch, a change in `simulator 5 --rot` took 12.8 s against a bound of 11.9. **The patch only shifted the draws onto an older weakness,** [two-waits](bugs/two-waits.md).
+
+The seed uses Red Stuff, with n = 31 and f = 10. Five nodes crash just as two others, n0 and n1, find rot. This is from its log, and from breakpoints on the writes and decodes of repair.
+
+| seconds after the switch | n0 and n1, in volumes 2 and 3 |
+| --- | --- |
+| 0.7 to 0.9 | They rebuild what they can. Some columns' checksums are on no node that is left |
+| to 6.6 | Their passes write nothing. They ask for lost checksums only after 4 s without progress, and the pauses between passes have grown to 2 s |
+| 6.6 to 6.9 | Survivors decode the checksums, and slivers are written. That is progress, so the 4 s begin again |
+| to 12.3 | Their passes write nothing again |
+| 12.3 to 12.7 | They ask again, and finish |
+
+So 11 of the 12.8 s are two waits. Volume 1 needed one, and took 5.9 s.
+
+| suspect | why it isn't the cause |
+| --- | --- |
+| The shorter bound | 11.5 of its 11.9 s are the fixed part, which the patch leaves alone. We didn't work out what the other 0.4 s would have been without it |
+| Whole-run copies | n0 and n1 copied nothing, and the one newcomer was done in 53 ms |
+| Handing edits on | The change finished 0.13 s after n0's last repair |
+
+Without the patch, seeds 0 to 149 all pass, so none of those shows the weakness by itself. That it is older rests on the trace: the patch had changed only a comment in `node/src/heal`, and 8a78b3d5 has the same wait.

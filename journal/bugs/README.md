@@ -31,6 +31,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
 | [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
+| [two-waits](two-waits.md) | open, with no test | Under Red Stuff a repair waits twice for lost checksums, and a short change is late | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [stale-removal](stale-removal.md) | fixed | A start that could read neither its index nor a record deleted a file that it needed | `a_file_outlasts_a_removal_that_is_older_than_it` | some space comes back later after a lost index |
 | [editor-10](editor-10.md) | fixed | An old `rclone crypt` took a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | it gets 503 for an empty folder beside a lost object |
