@@ -15,9 +15,9 @@ It brought [stale-removal](bugs/stale-removal.md) to light, which has been fixed
 
 ## Before it can be merged
 
-1. Run the simulator's tests, and some hundred seeds of `--rot`. The patch has [a fix for seed 5](#why-seed-5-was-late), which changes when Red Stuff decodes.
+1. Have [the fix for seed 5](#why-seed-5-was-late) checked, and give it a simulated scenario that fails without it. Then close [two-waits](bugs/two-waits.md).
 2. Run `scripts/pin`. The pins of the messages are stale.
-3. Build it, and run clippy and all tests. It has been rebased twice since it was last built. The recovery suite, the judged workloads, the simulator's storms and the rolling upgrade never ran with it, and its real-time tests were not stressed.
+3. Run clippy and all tests. Since its rebases only the simulator has been built. The recovery suite, the judged workloads, the simulator's storms and the rolling upgrade never ran with it, and its real-time tests were not stressed.
 4. Measure `big-slices` and `hard-disks` on a quiet machine. **The patch shortens the bound** on the strength of counted seeks alone.
 
 ## Why seed 5 was late
@@ -43,3 +43,9 @@ So 11 of the 12.8 s are two waits. Volume 1 needed one, and took 5.9 s.
 | Handing edits on | The change finished 0.13 s after n0's last repair |
 
 Without the patch, seeds 0 to 149 all pass, so none of those shows the weakness by itself. That it is older rests on the trace: the patch had changed only a comment in `node/src/heal`, and 8a78b3d5 has the same wait.
+
+**The fix, in the patch.** Once a survivor has given a volume's repair lost checksums, later passes ask at once.
+
+- To test the idea on the same history, we lifted the wait in the failing program with a debugger, from the end of volume 1's repair on. The change then took 9.9 s.
+- With the fix, seeds 0 to 47 of `--rot` pass, and so do `loses-column`, `loses-column-at-rate` and `loses-column-and-survivors`. **That doesn't prove it:** since the rebase seed 5 draws another history, from its first second on.
+- The fix's unit test has not been compiled.
