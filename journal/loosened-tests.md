@@ -265,7 +265,35 @@ Read by somebody who wrote none of them. Nothing was run for it.
 | 6081f469: the simulated operator abandons every volume that a refusal names for unreadable garbage | As strict. Each stripe must meet the same condition |
 | the test of the alerts skips the mirror's metric; `reads.rs` finds files by their number | As strict. `mirror.rs` reads that metric, and the files are now encrypted |
 
-**Nobody else has read** these two, which are the reader's own:
+These two are that reader's own, and are judged below:
 
 - `assert_saved`, in `node`'s `edits.rs`, decrypts with the keys of all four nodes. A key is used once a quorum has it, and the test may fill the fourth's disk first. As many nodes must have each row.
 - A simulated undelete that the ledger turns down isn't recorded once its grace may have ended. The judge took it for a refusal. Within the grace it is recorded as before.
+
+Another reader took the rest, by reading alone. Nothing was run, so the remedies are untried.
+
+| change | verdict |
+| --- | --- |
+| `assert_saved` pools the keys | The old test was wrong, since only a quorum need have a key. As strict for rows. It no longer shows how many nodes have the key |
+| an undelete that is turned down late isn't recorded | The old test was wrong. As strict within the grace, and one that succeeds is always recorded |
+| `a_holder_that_has_moved_is_served_at_its_next_call` doesn't wait | Stricter. The wait hid that a failed decode answered the next call too |
+| b8dc0616: the table of pauses | It follows the product. As exact, but for rounding to the nearest ms, and a lone request still never waits |
+| `content_hash.rs` went with its two tests, and `filling.rs` lost `newly_closed` | They follow the product. Filling still compares every byte. No unit test was found in place of `bytes_that_are_given_twice_count_once`, in a short search |
+| `nothing_is_encoded_once_a_bit_has_flipped` | Stricter: it has plain stripes too, and one more place |
+| `openapi.rs` expects 415 of an open route with a body; `privileges.py` has no row for three routes of sign-on | They follow the product. Both are still exact |
+| the snapshot's test draws sign-on too | It asserts more. Each old kind of right is still drawn, two thirds as often |
+| the simulator draws `read-leases`, and dates its copies of disks | Wider, as was asked above |
+
+And the rules in [the promise check's patch](patches/check-version-13.patch), of which the changed hunks were read and not the whole checker. Each old rule was wrong or out of date.
+
+| rule | is the new one as strict? | what would make it so |
+| --- | --- | --- |
+| D5: a completion's interval begins with its upload | **Looser** than it need be. Every completion gets that interval, so a read may seem to see one before it was sent | Allow it only just before a write that overlapped the upload |
+| S6: 400 for a completion | **Looser** than it need be. A freeze of any process counts, and so does any 400 | Ask for the error's code, and for a freeze of a process that the rival depended on |
+| D12: exit 1 after a purge | **Looser.** It takes the command's word that there was a purge, and then skips every key that is kept, for whatever reason | Skip only keys of which the model has removed several versions by ID |
+| W9: `earlier_put` | **Looser** than its message. It asks only that some write ended after the upload began, so a write long afterwards seems to do | Ask too that the write began before the completion ended |
+| K6: exit 1 | As strict. It needs both the message and a rebuild during the command | |
+| E1 and E8 count `earlier_put`; Q18; `left-out` gives `--scan` | As strict. Q18 is now exact, but that scenario no longer shows the hold `(rebuilt)` | |
+| `stale-standby` | Stricter: it must catch up with no operator, and every blob is still read | |
+| samples of ciphertext | As strict for their subjects. They go by what looks random, so they may take in other encrypted bytes | |
+| V11 waits up to 15 s | The list is as exact. An abort may be that late, and one that comes wrongly after the first match is missed, as before | |
