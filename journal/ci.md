@@ -155,3 +155,14 @@ CI took 28.7 minutes: 6 for the build, 12.5 for the first phase, 5.5 for the jud
 | Making the simulator or a cluster cheaper | One profile of each was flat: no symbol had over 7% |
 
 The record has since got 535 tests that it lacked, from busy runs. On it the replay gives 18.5 minutes after the build, so about 24.5 in all. **No whole run has been timed with it.**
+
+### A whole run of 05fbce14
+
+From a fresh clone, beside other builds and tests, it took 34 minutes at a CPU pressure of 59%. Five of 3,271 failed, and each has since been changed. The ten changes and the six drills passed.
+
+| failure | cause |
+| --- | --- |
+| `no_disk_shows_a_sidecar…` | **The product.** A gateway kept its unsaved reads in plain text |
+| `commands_outlast_a_rebuild…` | **The product:** [late-memos](bugs/late-memos.md) |
+| `the_alerts_fire…` | It looked for a metric that only `mirror` serves |
+| `a_small_read_goes_round…`, on both codes | It counted two links to each node, and there are now three |
