@@ -115,3 +115,20 @@ Processes that share a saturated machine all wait for its processors, and any of
 
 In a flood of four or five times their capacity, slow disks go on saving 0.90 of it, and four saturated cores 0.84, in one run each.
 [The journal](full-processors.md#results) has the method, and the other figures.
+
+## Sharing in release 0.3
+
+- A wait of up to about 4 s for slow nodes or the ledger is no overload.
+- A new transfer may wait. If 32 clients are waiting at its gateway, or one has lately given up, it gets 503 with a `Retry-After` of 1 to 10 s.
+- An upload in parts has begun once one of its parts has been let in. If capacity falls, parts can wait for longer than their clients' timeout, which is 60 s in boto3 and the AWS CLI. Once one has timed out, a part that is sent again keeps its place, but a client that runs out of tries fails its upload. The eldest upload gets up to half of the turns, so that some always finish.
+- `/readyz` fails for want of connections if a token that has none would get none, or the token with most would get no more.
+- A change gives way to editors with the time that f crashes would not need. Nodes start over up to 20 s, and in a long change copy and read back at half the repair rate while their processors are two thirds busy (`change_gives_way`). Rebuilding is never slowed. With no time to spare, repair gets the same priority as editors (`change_behind`). Where dozens of nodes share each core, give them `--batch-calls`, which makes calls cheaper and delays them by up to 0.14 s.
+
+When a gateway has too little:
+
+| of | another token |
+| --- | --- |
+| capacity for transfers | gets one in if it has none waiting, and then takes turns. Once a round of turns takes about 12 s, further uploads in parts and transfers of over 16 MiB come in one at a time. One whose client leaves its turns unused for 10 s makes way for the next. |
+| calls to the ledger, such as listings, and memory | is served first if it holds less. |
+| memory that waits for a client's XML or signed chunk, or holds its unread answer | gets it after 5 s of standstill, from a token that holds more, or leaves too little for one request. That request gets 503, or its answer is cut short. An answer that is being read gives its memory back as it goes. |
+| the 10,000 connections | takes one from the token with most: the longest idle, or else the one with the newest request, if that token has over 100. Any token's idle connection makes room too, but one with over half of the connections gets only its own. |

@@ -99,3 +99,32 @@ Nothing could be deleted yet. Patroni's rule 6, which keeps a server that lacks 
 - A copy that has made an edit which must give way to another's takes a scan, since that begins at a [snapshot](catalog-snapshots.md).
 - Snapshots that the ledger lacks are forgotten, and the next begins at once. Their stripes are spared meanwhile.
 - A catch-up doesn't notice that a blob's slivers are gone. `fsck` does.
+
+## Rebuilding in release 0.3
+
+- The nodes' record of edits says where each blob was saved, and has the fleet of each change. So a catch-up reads only the rows that the ledger lacks. It gives up nothing, and needs all but f shards of the first volume.
+- It first *fences* every other copy of the ledger, which can then confirm nothing. It refuses while the nodes follow a ledger that works, so trying a backup deposes nothing.
+- After a catch-up by itself, `shardtide events` has `ledger rebuild, after a failover`, and `shardtide_ledger_catch_ups` rises. These wait for the command: a restored backup; a primary that has restarted with an old disk; a copy that another has fenced, even if it is promoted later; and a server that the nodes have followed for two minutes since its promotion.
+- PostgreSQL's recovery to a point in time ends in a promotion, so at the coordinators' address it catches up too.
+- A scan is needed with no backup, or one that is over 30 days old, from before `upgrade --finish` or from before the last scan.
+- A scan is needed if over f shards of the first volume are missing, or `--nodes` names one that an earlier scan left out.
+- A scan is needed if two copies of the ledger have each made a change of the fleet or saved one blob, or this one has made an edit that gives way, or the old holders couldn't store the row of the last change.
+- `--scan` asks for one. Only a scan checks that every blob is still on the nodes.
+- A [rebuild](../docs/ledger.md#rebuilding) begins at the newest snapshot that it can read if it has no backup, if the backup is too old for the edits, or if the backup is of a [stale copy](../docs/ledger.md#after-two-copies-of-the-ledger-have-run). It then replaces that database's catalog, even if it refuses later for another reason.
+- Giving up destroys nothing at once. There is one exception. If a ledger that had gone back gave two stripes one number, and the readable one can't be copied, `--abandon-volumes` deletes the other at once.
+- `--abandon-volumes` is also the answer if over f shards are missing though all the nodes are listed, and `--abandon-blobs` if the blob was deleted in lost edits.
+- A request for the certificate of a blob on under n − f shards gets 503 until it has healed.
+- Deleted blobs stay deleted. One whose grace ended in the ledger's last seconds, or before `upgrade --finish`, is back for one more grace.
+- Two copies of the ledger may run at once. Only one of them confirms edits, and the nodes keep proof of which. An edit of the other is skipped, and named, if it would undo a confirmed one of the same key, bucket, hold, token or setting. Its other edits take effect, as any that got 503 may. So do its revocations, and whatever makes a lock stronger.
+- Prefer a backup of the copy that served, or one from before they parted, since the other may have dropped a delete marker or a bucket's settings. If it has, the rebuild scans, and puts the catalog's snapshot in its place. Before `upgrade --finish` there is none.
+- If both have confirmed edits of one thing, which takes more than f failed shards, the later by their clocks stands, and the rebuild names it. Edits that release 0.2.0 made go by the clocks too, unless a snapshot has been taken since.
+- [Another page](ledger-rebuild.md#rare-cases-in-release-02) has rarer cases of the scan.
+
+The catalog's snapshot has no events or unfinished uploads.
+
+| | |
+| --- | --- |
+| when | Once a day by the ledger's clock, and after each rebuild. A new cluster takes its first after a day, and an older one after `upgrade --finish`. |
+| what is kept | The two newest that have been read back, and every edit since the older began. Edits are kept for 30 days in any case. |
+| space | About 370 bytes an object and its metadata, so 15 GB for 40 million, before coding. The nodes have six or so, since a replaced one waits for `delete-after`. It is taken on a fleet that refuses uploads too. |
+| its age | `status` shows it. At three days `status` warns, and `ShardtideSnapshotOld` fires, by `shardtide_snapshot_age_seconds`. The gateways' logs say why. |

@@ -69,3 +69,10 @@ By reading:
 - A stepped node's vote takes up to 10 s to change. A coordinator goes by its own clock for its first second, and while no gateway runs.
 - With too few nodes up, an operator's token expires by the clocks that are. It can then give commands and read through the HTTP API, but edit no object or hold.
 - The access log, backups' names and S3's 15 minutes for a signature go by the machine's own clock.
+
+## A doubt in release 0.3
+
+- Checking the date takes nodes on two machines. A machine that holds n − f shards or more has to work without the others, and goes by its own clock while they are down.
+- The date is in doubt if a gateway and all its coordinators differ from most machines with nodes, or if the machines are tied.
+- While the doubt is over a minute, `status` says so. Through that gateway, a write that would get a retention gets 503, and so does `token create --expires`. Tokens and links expire by the later date, and locks end by the earlier. Objects and events get the date that the client's clock is nearer to, and a plain HTTP client can send its own as `Shardtide-Date`.
+- With too few nodes up to check the date, `token create --expires` is refused too. Links, forms and tokens that have an expiry then get 503, though an operator's or an admin's still gives commands. While one machine's nodes are up, links and tokens still read if the gateway or a coordinator runs on another machine.

@@ -205,3 +205,7 @@ gateway that is down or frozen, and that of S3's puts while any gateway is froze
 `bench` reports p50, p99 and MB/s for each kind of operation, in all and split by whether a change was
 running, and fails on any answer that a cluster must not give. Its token must be allowed to see
 `status`. To load a fleet from several machines, give each its own history and check them together.
+
+## Limits in release 0.3
+
+- A seed repeats the load and the faults, but not how the processes interleave. Drills stay within f and never restore a ledger; [scripted scenarios](../crates/shardtide/tests/cluster/judged) cover those cases.

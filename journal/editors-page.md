@@ -39,3 +39,14 @@ One run each, in headless Chromium, on four nodes and a machine with a load of o
 
 My first guess was that adding up their sizes froze it, and spreading that out changed nothing. The time is Chromium's own, for making each `File`.
 Its folder dialog makes them all at once, so a large folder is better dropped.
+
+## The page in release 0.3
+
+- Firefox also has **Add a folder.** A ZIP can't be resumed. Earlier versions with the bytes that a file has now are not listed.
+- If you drop two things of one name together, Chromium calls the second `name (1)`, and the page says so.
+- Undoing takes a token that may write. Any other sees only the versions that versioning keeps.
+- Saved files are skipped, and a large one goes on from its saved parts of 32 MiB. Both are compared by SHA-256 first, so a file that has changed is sent anew. The browser then discards its own earlier try.
+- A file whose stored copy has rotted is sent anew too. If parts are cut off again and again, the page sends one at a time and halves them, down to 5 MiB, until it is reloaded.
+- A file that another tool uploaded may have no SHA-256 to compare, and then the page asks even if it is the same.
+- A button that changes something ignores a second click on the same spot within 2 s, so a double click acts once.
+- The page's requests to S3 are signed for the host `gateway`, and for the path without `/s3`.

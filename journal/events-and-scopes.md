@@ -81,3 +81,30 @@ An `add` token's put of the very bytes and metadata that a key has succeeds and 
 - It lists only its own buckets. Making, deleting or undeleting one takes the whole bucket as a scope.
 - It can upload by ID, and reaches a blob by ID only if it holds it, or covers one of its names. So it can't `restore` its own `rm`, and those reads need the ledger.
 - Its `status` has no warning but that some blobs are lost, and doesn't name those. If it uploads bytes that the cluster had, it [can tell that](bugs/scopes-1.md).
+
+## The records in release 0.3
+
+- From before it was made or last gained a scope, a scoped token sees only the events of buckets that exist, and none of an earlier bucket or token of the same name.
+- Each hold that is dropped has a `drop_hold`, and an `rm --all` that finds none is a `command`. In a suspended bucket, a put or a delete that removes a noncurrent `null` version, or a `null` marker, has a `delete_version` before its own event. Without versioning, a removal by a version's ID is a `delete`.
+- With `--post`, a deletion is `ObjectRemoved:Delete` even if it leaves a marker. `--follow` asks twice a second, and waits through any outage.
+- Events are shown once nodes have stored them, so `events` gets 503 whenever a listing would.
+- Events and cursors outlast a [`ledger rebuild`](../docs/ledger.md), which leaves a `command` event with its `--abandon` flags. With no backup, only the last 30 days do, and `--abandon-edits` loses the events of the edits that it gives up. If two copies of the ledger ran at once, an edit that got 503 then may have an event and no effect, or one before your cursor.
+- Allow 70 to 150 GB of events for 400 uploads a minute.
+- A read by ID has up to 10 of the blob's names. A link's use has the link's ID and its maker's name, but a download on the editors' page is its user's own.
+- A gateway writes each, encrypted, to the folder beside its `--coordinators-file`, and saves them every 30 s, and before its own search. No read waits for that.
+- A gateway keeps up to 1 GiB of unsaved reads. It can't read those from before a change of the join secret. `--json` shows a gap as `{"gap": …}`.
+- In the access log, `by` is null unless the request showed a valid token, `operation` unless it is S3's, and `status` if the client left first. `request_bytes` is the length that the request declared. The query is left out, since it may hold a signature. A link's line also has `link`, a copy's has `copy_source`, and `key` gives a key that is in a form or a query. Both are percent-encoded.
+- The log drops lines once it is 8,192 behind.
+
+| field of `--json` | |
+| --- | --- |
+| `cursor` | for `--after`. Cursors sort as text, in the order in which the events took effect |
+| `at`, `by` | the time, and the token's name. `by` is null for the join secret, and for a lifecycle rule |
+| `what` | `put` (also a copy, or a completed upload), `earlier_put` (an upload that [a later one has passed](../docs/s3.md#uploads-that-overlap), which leaves the key as it is), `delete`, `undelete`, `delete_version`, `tag`, `lock`, `create_bucket`, `configure_bucket`, `delete_bucket`, `hold` (also an upload by ID), `drop_hold`, `grant`, `revoke` or `command` |
+| `bucket`, `key`, `size`, `version` | of the object |
+| `bucket_created` | tells the bucket from others that have had its name |
+| `id`, `replaced` | the blob's content ID, and that of the blob that a put overwrote |
+| `is_copy` | the put has sent no bytes: it is a copy, a rename, new metadata, or a `put` of what the cluster had |
+| `holder` | whose hold was dropped. A scoped token sees the events of its own holds, whoever drops them |
+| `command` | much as it was typed, or the new setting or lock, also a put's |
+| `request`, `address` | the request's ID, and for an admin or an auditor [its client's address](../docs/events.md#who-fetched-it) |

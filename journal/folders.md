@@ -39,3 +39,17 @@ In seconds: the median of three runs, and their range. They are of 9489a7ed with
 
 Misses are in bold. The bar for a folder's upload is s5cmd. For the master it is half of `peak` with four gateways, which in the same runs was 1,580 MB/s up and 4,190 down: so 5.1 and 1.9 s.
 `put` took at most 72 MB of memory, and `get` 150.
+
+## `put` and `get -r` in release 0.3
+
+- `--mhl FILE` checks a delivery against its Media Hash List, of either version: by xxHash of 64 or 128 bits, MD5 or SHA-1.
+- A file's date is in `x-amz-meta-mtime`, and `ls --json` gives every object's content ID.
+- An object that is renamed meanwhile is fetched under one of its names, or the command exits with 75.
+- `get -r` refuses some keys. It fetches the rest, names the key and exits with 1 if a key has `..`, `.` or an empty part, leads through a symbolic link, lies under another that is a file, or would replace a file of another name, as on a card that ignores case.
+
+## The commands in release 0.3
+
+- A file that the cluster has is skipped once the nodes have read all of it and found it sound.
+- `put` reads each file once more at the end, to know that it hasn't changed.
+- `put` and `mirror` send 24 MB in a request. If those are cut off, as by a proxy that limits a request's time, they halve that, down to 256 KiB or a ten-thousandth of the file. A file of over 65,535 stripes, which is 1.5 TB by default, is refused before it is sent.
+- The worst exit code is 75, then 1, then 3. `rm` refuses `all` and `holder` in a `--config` file, and a node, coordinator or gateway refuses a key that is not its own. No proxy is used for an endpoint on this machine.

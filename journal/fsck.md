@@ -89,3 +89,9 @@ A blob that is [known to be lost](../docs/operating.md#a-lost-blob) has `LOST` f
 Expect `last_checked` to be a little over one round of the scrub old, and empty until a blob has lived through one. With K read-back turns it is the start of the K-th last finished change. While any stripe of a volume is lost, the
 scrub dates none of that volume's blobs; `fsck` of a bucket or of IDs still does. Over HTTP these are `/v1/fsck`, `/v1/blobs/ID/fixity` and `/v1/buckets/BUCKET/fixity`.
 The last takes HTTP/1.1 for over 1,000 objects, also from a proxy, unless it is asked `?paged=true`, as the command does.
+
+## Reports in release 0.3
+
+- Unless it is of some nodes only, the job reads everything a second time, to check that each stripe's slivers fit together.
+- `fixity` lists objects by key. Objects that have moved to an earlier key meanwhile come last. For a prefix with no objects, `fsck` and `fixity` exit with 3. A key that a spreadsheet could take for a formula, or that begins with `'`, gets a `'` in front. So drop one leading `'` for the exact key, or use `--json`.
+- A restart resets the clock of `ShardtideScrubOverdue`.

@@ -80,3 +80,8 @@ The fleet's is that of its fullest node, leaving out nodes with f shards.
 
 One node whose disk is full still serves reads, and counts against f once it has missed an upload. `status` warns of it. Free some space and it
 recovers by itself; otherwise the next change leaves it only as much as fits. A process whose log is full goes on, and drops the lines.
+
+## The last bytes in release 0.3
+
+- On disks that are full to the last byte, nodes have space for the records of up to about 300,000 deletions. Later ones take effect, but get 503.
+- A hard disk keeps a log of about 200 MB, even when every blob has been deleted. Long uploads can take it to 1 GB, or an eighth of the disk if that is less.

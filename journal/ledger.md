@@ -154,6 +154,6 @@ It first waits in silence for a checkpoint, which can take minutes. `--checkpoin
 empties its file before it connects, and succeeds on a database that has come up empty. It takes the first primary in the URL, so leave a deposed one out.
 
 Keep the output of `shardtide nodes` with it, since recovery needs every node's address and can't ask the ledger. That list lacks the nodes that join later, so save it again after each change.
-Keep the join secret too: without it nothing can talk to the nodes. A backup is for the tokens, names and holds. The nodes keep the last 30 days of edits to those, so it must be newer than that, and than an [upgrade from 6b9345b](../CHANGELOG.md#upgrading-from-6b9345b). **Restoring one is
+Keep the join secret too: without it nothing can talk to the nodes. A backup is for the tokens, names and holds. The nodes keep the last 30 days of edits to those, so it must be newer than that, and than an [upgrade from 6b9345b](../deploy/older-upgrades.md#from-6b9345b). **Restoring one is
 not enough**, since it lacks the newest blobs. Coordinators, gateways and nodes notice a restored ledger, delete nothing for it, and answer
 503 until it has been rebuilt.

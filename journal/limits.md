@@ -57,3 +57,20 @@ It stands for `status`, and for blobs that are served from memory, since ordinar
 | [echo-2](bugs/echo-2.md), if 0.2.0's grace was lengthened | What it forgot is on no record, but a refusal is right in both runs | If the events show a shorter grace, count that. Or refuse `--since` any date before the upgrade | Some kept versions are out of that flag's reach, for one grace |
 | the mirror undoes a deletion at the copy, and takes an editor's tags with the bytes | The copy's events say who did it. These are [choices](mirror-conflicts.md#left) | Fail that key, as for an overwrite | A copy no longer mends itself |
 | an editor who has the mirror's token passes for it | The mirror could mark its own writes | A field in the event | A new stored field |
+
+## The tests in release 0.3
+
+Each shows a case of [what no server can do](../docs/guarantees.md#what-no-server-can-do), and is expected to fail.
+
+| no server can | test |
+| --- | --- |
+| Tell an unmarked retry from a new call | `a_retry_with_no_id_does_not_take_effect_again` |
+| Tell that a request was held up on its way, if it has no true date | none |
+| Notice a pause with no other clock | `a_machine_that_is_enough_alone_does_not_hide_its_own_pause` |
+| Know that disks failed just after their last answer | `an_upload_that_is_lost_just_before_its_commit_is_not_certified` |
+| Find rot without reading it | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` |
+| Notice a restore that no running process can show | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` |
+| Know of a revocation that the ledger has lost, without the nodes | none |
+| Put a control character in XML | `a_strict_parser_reads_a_listing_whose_key_has_a_control_character` |
+| Stop `s5cmd sync --delete` from deleting local files | none |
+| See a folder's symbolic links from a browser | `a_dropped_folders_symbolic_link_is_saved_or_counted_as_not_saved` |

@@ -58,3 +58,10 @@ The network between processes is not trusted, since it has TLS 1.3: rustls's han
 Tokens are not affected. Certificates get a new key, and old ones still verify, since the ledger remembers every key that it has used, and the blobs.
 Whoever has the old secret can still sign with the old key, so `verify` also asks the ledger whether such a blob was saved, and says so if it can't confirm its stripes too. With `--key` it asks nobody:
 if the secret was stolen, give it only the new key, and fetch the certificates again.
+
+## Tokens and secrets in release 0.3
+
+- A token may have scopes. While the ledger is down, it reads the blobs that it has read through that gateway since the last switch, if the nodes can show that they have lost no name or hold lately.
+- `--no-links` leaves the editors' page its downloads. A `monitor` sees `status` without its warnings. `token list` shows the last use to within a minute.
+- Nodes learn of retirements from the coordinators. So one that has lost them all serves no other node after `dead-after`, taken as at least 10 s and at most 60 s.
+- A [rebuild of the ledger](../docs/ledger.md#rebuilding) believes what the listed nodes say that they hold, so list only machines that are yours. It can miss that a secret has ended if the ledger was lost just after a new secret replaced it, or after a `retire` that too few nodes could store, of which the gateway's log warns.

@@ -88,3 +88,15 @@ That fleet stores so little that the wait is its least, 30 s. With two machines 
 - With 2f shards away the wait is two minutes at most, and that change does supersede a running one.
 - **A 404 still waits for `dead-after`,** while over f shards are silent. A denial must hear all but f shards of the living, so that it meets a mark even if f holders have lost their disks (rule 6). A detour's 2 s of silence only risk an empty volume. Here they would risk a false 404 from a ledger that has gone back, in just the moment after a power cut when nodes return one by one. So those requests get 503.
 - Nodes that heartbeat, but that neither gateways nor coordinators can call, are gone round only after `dead-after`.
+
+## The rules in release 0.3
+
+- A fleet starts such a change by itself once failed nodes have held over half of f for a while: three times `dead-after`, plus a hundredth of the time that a node's data takes at the repair rate, up to 15 minutes. That second part shrinks to a tenth as the margin falls from 0 to −f. If they come back, another change returns their slices, and they fetch only what they missed. Each such return within an epoch's length doubles their next wait.
+- A detour is a new volume on the nodes that answer. It has more shards in each rack, which can narrow the margin for `maintenance` until the next change evens it out.
+- No detour opens with `auto-epoch` at `never`, with fewer than n/f nodes left, after four in one epoch, or once the fleet has four times the volumes that it needs, and 16 more.
+- `maintenance` counts only on nodes that it hears from after it has come, which takes a few seconds.
+- After 30 days of silence a retired node may be forgotten, and its data directory is then refused.
+- A node whose disk is read-only still starts, serves reads and hands its shards over.
+- A sick node gains no shards. A gateway, coordinator or standby counts as dead after twice `dead-after`.
+- **If the change is late,** `status` names the nodes that it waits for, and any that their repair has found much slower than the rest. Repair does without those, within f, but each still has to read back what it holds.
+- `read-leases always` needs nine nodes. A fleet on two to eight machines has no lease.

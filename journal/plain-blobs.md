@@ -48,3 +48,9 @@ A member is *unreadable* if it first joined while that flag was up, has always h
 
 A marker in each node's directory would have outlived the ledger, and known a disk that changes its name. It would also have put a sync before a node's first plain write, in the store's hottest path.
 The ledger's flag errs only to the safe side, but for that renamed disk. A rebuild with no backup forgets it, and names every node.
+
+## In release 0.3
+
+- The metric is `shardtide_plain_bytes`. S3 reports `AES256` of each object that is encrypted.
+- Gateways rewrite it within the repair rate. They wait during a change, and from 5 points under the fill that stops uploads. Holds, dates and certificates stay valid, and old copies take space for `delete-after`.
+- `nodes --readable` lists the disks to erase. Freed blocks stay readable. So a node is listed if it joined while anything was plain, or ever had the join secret. A rebuild with no backup lists them all. A disk that was wiped and has joined under another name is not recognised.

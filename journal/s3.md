@@ -126,3 +126,24 @@ each place of its matrix. With 1,000 shards on 20 nodes, over 500 objects of eac
 
 So a million sidecar files of 1 KB take 0.4 TB; put them in an archive file. Objects with the same bytes share one blob, and each
 further name costs only a row in the ledger. A multipart upload costs one tiny stripe more, for its manifest.
+
+## Further limits in release 0.3
+
+- An upload may be passed by a later one of its key. It then counts as put just before that. It can't go before a copy, or a write that had a condition, that reached a gateway within 3 s of a pause, that `mirror` made, or that `put --to` found saved already. Nor can an upload by rclone, which deletes any other object that it finds under its key, or one whose parts a writer has listed, since it may have been resumed for a newer file. Then an upload in parts gets 400, and so does a single put that took its client over a second to send. So does `put --to` of a file over 24 MB that would replace other bytes, if the ledger was rebuilt while it ran.
+- If the key has been deleted since, the older upload is current. If it has a condition of its own that holds, a single put is current too.
+- An SDK's retry counts as a new upload. That of a `shardtide` command doesn't.
+- Unless it can count as made before a later write, a delayed write gets 503 if its key has been edited meanwhile, tags and locks included, or if somebody has been told that its file is saved.
+- After an hour, or a rebuild of the ledger, a retry gets 503 if its key has changed since, and a `shardtide` command fails.
+- After a write has been refused for later tags or locks, further changes of those wait up to 4 s for its next try.
+- A form works until its policy expires or its token ends. It has at most 20 KB of fields before its file, each of which needs a condition in the policy.
+- Up to 256 KiB of fields may follow, and are ignored. `${filename}` in a field stands for the file's name, which must be UTF-8.
+- A request may be signed for any region. A session token is ignored. `x-amz-` headers that the signature leaves out are refused. An IP address needs no `--s3-domain`, and every name under that domain is taken for a bucket.
+- XML is understood whole, or refused with the name of the element. Write numbers in digits alone: `1000`, not `1,000`. CDATA is refused.
+- A proxy must pass `Host`, the path and the signed headers on unchanged. It may consume `Expect`, and the other headers that are about one connection.
+- An object has at most 65,536 stripes, which is over 1 TB however it is sent. Parts of differing sizes are read back when the upload is completed, and a completion that is cut off goes on from there when it is sent again. A request's head has at most 32 KiB, a signed chunk 8 MiB, and XML 4 MiB. A key can't hold a NUL. List keys that have other control characters with `encoding-type=url`.
+- `CopyObject` moves no bytes. Like any write it adds to the nodes' record of edits, which `status` doesn't count as on disk: 100,000 copies took about 5 GB on 20 nodes.
+- The cluster computes every ETag from the bytes. One that is given through the HTTP API, as by `mirror`, is checked, and must come with its parts' sizes.
+- A completion that has succeeded gets the same answer when repeated, until 31 days after its key is next written.
+- s5cmd takes a failed listing for an empty one, so 2.2 and 2.3 are kept waiting where others get 503.
+- A listing with a lost object gets 503. s5cmd is shown the object instead, in such a way that it keeps its own copy, and a sync to the bucket uploads that again.
+- An rclone before 1.75, or Debian's, gets 503 for an empty folder beside a lost object, since it may [take the one for the other](bugs/editor-10.md).

@@ -28,3 +28,25 @@ The rebuild from the old backup is refused without `--abandon-edits`, as the cha
 and so is what 6b9345b did to names and holds after that backup, of which it kept no record.
 
 A local cluster gives its nodes their own secrets when it starts, so this doesn't try nodes that keep the join secret. Nor does it try a rebuild that the old program had left unfinished, or more than 130 MB.
+
+## What 8a78b3d5 fixed
+
+The changelog has a summary. This is the whole list, as it was written for that commit.
+
+- **Failover** keeps every confirmed commit. Debian 12's Patroni could erase some, so `shardtide-ledger` brings its own. A primary that was deposed or has lost WAL no longer leads or acknowledges commits, and one whose port is cut off is replaced. A standby takes over even while the synchronous one changes, and no two promotions share a timeline. The ledger comes back unattended after more kinds of fault, and a switchover fails no read. SQLite keeps its commits after a failed sync.
+- **A late, repeated or refused request** no longer undoes later uploads, tags, locks or bucket settings. `put` takes effect once for each file, and one lost answer no longer stalls the editors' page. A paused machine can't pass for fresh by running many nodes.
+- **`undelete`** restores what each key showed. Pruned versions displace nothing, a second run changes nothing, and a busy key stops no other. `--since` refuses a date whose versions have been forgotten, and misses no delete that waited for the ledger. The grace period stands still while over f shards are away, and a rebuild begins it anew.
+- **Versions** and delete markers are listed in one order, so `mc undo` and rclone's `--s3-version-at` work. Default locks count calendar years.
+- **`mirror`** keeps the last copy of a renamed file, passes on no deletion that was undone or was an earlier bucket's, lets no slow step undo a later one, and sends nothing again that the copy's rules have removed. `fsck`, `fixity` and `get -r` follow renamed files, and `get -r` replaces no file of another name.
+- **`ledger rebuild`** lets no edit of a stale ledger undo a confirmed one, gives the same result however often it is run, takes the date from the nodes' machines, and makes no lost blob of unreadable garbage.
+- **The pages** act once on a double click, download the bytes that they show, and say in words why something was refused. A held-up delete no longer removes a file that was "already there", and a resumed file keeps its own date. A file that changes during its upload is refused in Firefox too.
+- **Forms** with an unreadable file name, or with two files, are refused, where they lost a file.
+- **No one machine's clock** revives a token, lengthens a lock, or dates an object or an event. Machines [vote on the date](../docs/operating.md#a-wrong-clock), and `status` names one that is out. Lifecycle rules wait until a gateway has checked it.
+- **Safe defaults:** an admin chooses how long an uploader may lock for compliance, a gateway takes no token in the clear from another machine, and only `sslrootcert` vouches for the ledger.
+- **The events** have every dropped hold and removed version, and no drop that never was. A scoped token reads its known blobs while the ledger is down.
+- **S3:** a key's date never goes back, a completion's `Location` is a URL, and a bucket takes as many rules as the manual says. Delete markers don't count among the versions that a rule keeps.
+- **Overload:** some uploads in parts still finish on a full link. A slow transfer keeps no other token out. Tokens share a gateway's transfers, connections, memory and calls to the ledger. A gateway keeps to `--memory` from about 400 MB.
+- **Changes** on the grid go round slow helpers, and keep their bound with a few large blobs or a low repair rate. They read a hard disk's log at that rate, and no longer take a wait for a processor for a hung disk. A large fleet takes uploads again by itself once the nodes that it lost beyond f are replaced.
+- **Disks** that have rotted heal though they have little room, and a node starts on a read-only one. Rot that is found while writes fail is not forgotten in a restart. Batch deletes and `undelete` work on full disks.
+- **Repeated uploads** restore a blob that has rotted unseen: the nodes read the old copy first. `put --to` keeps a restored object's ETag and checksum, and dates a large file by its beginning. A node that restarts after a failed sync claims nothing that a power cut could take.
+- `upgrade` knows every gateway that is ready. A stalled log freezes no process. `status` names a dead etcd or Patroni. `maintenance` counts a node that has only just stopped. A small archive's plan is exact. A token gets none of a namesake's uploads.

@@ -69,3 +69,21 @@ Nothing came of these: a null version as a page's marker, scopes on each operati
 - A locked blob that is lost can't be written off. A blob also counts as lost while its nodes are only off, so such a command would let an admin destroy a locked master. It needs a better proof of loss first.
 - A late try with no call ID that writes the value which its key has is still carried out. With versioning that adds a second version or marker of the same value, as in S3.
 - Rules are applied by a walk through all of a bucket's noncurrent versions, by every coordinator, whatever their prefixes.
+
+## Finer points in release 0.3
+
+- `undelete` brings a value back as a new version. A token that was made before version 12 has no limit on its locks in a bucket with no default.
+- Only an admin can make a new bucket with the name of a deleted one that had Object Lock, until its grace is over.
+- A default lock runs from each put, and its years are the calendar's. So an `add` token's put of the same bytes makes a new version, unless the current one has that lock to within an hour, as after a retry.
+- A lock ends when both the date and the ledger's clock say so. The ledger's stands still in an outage, and a rebuild sets it back to the backup's, so a lock lasts that much longer than its date.
+- A locked version that is [lost](../docs/operating.md#a-lost-blob) can't be deleted either. Until its bytes are uploaded again, under any name, `maintenance` is refused, and the nodes that may have a part of it don't retire.
+- A delete marker that `Expiration` leaves takes a rule of its own. Delete markers don't count among `NewerNoncurrentVersions`. S3 counts an unfinished upload's days from its beginning, and we count them from its last part. `retention --abandon-after` still applies.
+- No version is removed while no gateway runs to check the date.
+- A rebuild adds the age of its backup to the days, and a large expiry sets off [the alert](../docs/undelete.md#the-alert).
+- A rule with stray text, an attribute or an unknown element gets `MalformedXML`. There is no event hold.
+- If two copies of the ledger ran at once, a version keeps the locks of both, each until its own date. S3 shows one for compliance while that lasts.
+- After `--abandon-edits`, names may be lost. Those blobs are kept by ID, and a bucket's default and rules may have to be set again. An old version that was locked later may then be its key's current one.
+- A version is dated by the beginning of its upload. A delete marker that came during that upload is listed with a date just before it, so that a key's dates are in order.
+- When the current version is removed, the key's date doesn't go back: it becomes up to a second later than the removed one's. So it does after a delete marker that is over 31 days old, or older than a rebuild. By its ID, and in a listing of versions, the version that comes back keeps its own date.
+- `stat` and `fsck` name a noncurrent version as `BUCKET/KEY?versionId=ID`.
+- A new bucket's tags are set just after it is made, so a request that fails may leave it without them.

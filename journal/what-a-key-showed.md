@@ -53,3 +53,22 @@ One token removes a key's newest version, and then the one under it. [Nothing te
 
 Raising a new version's date to that of the marker under it would break a mirror's dates, and a tie still reads as deleted in rclone. So the marker's listed date gives way, to a millisecond before the version above it.
 Three edits within one second still tie, as in S3.
+
+## The rules in release 0.3
+
+- A line says `keep` for `--no-overwrite`, for another token's work than that of `--by`, for an earlier undelete's work, for doubt about which version is wanted, or for a hidden version that is lost. If the key has no object, a lost version's name comes back.
+- What an undelete has brought back is replaced only by `--undo`, by a `--since` that reaches further back or is the very date until which a version was current, or by `--by` with that undelete's token.
+- `--since` has a limit. It is refused if the grace of anything that was done to the bucket since then is over. A rebuild or a longer grace brings back nothing that has been forgotten.
+- `--by` chooses the last that the token removed, even by an undelete, and did not write or uncover, or if they are all its own, the last.
+- An object comes back with its tags. It keeps its date, unless the key has other versions, or has had other bytes since.
+- Removing the current version by its ID is an edit like any other. One request that removes several of a key's versions is one edit.
+- Removing a noncurrent version, by its ID or by a rule, changes no `GET`. The command counts those.
+- In a suspended bucket, what comes back gets an ID of its own if it would otherwise replace a noncurrent `null` version.
+- A cluster below [version 12](../docs/upgrading.md) didn't record whether a removed version was current, or what is an undelete's work. So a removal from before its upgrade may get `keep`.
+- After a purge, the line is `restore`, with the newest version, if the token emptied the key within a minute, and another key under the prefix within a minute of that. Otherwise it is `keep`.
+- The alert fires for an hour, by `shardtide_recent_deletions`.
+- An upgrade gives a cluster that has none a week, or its grace if that is shorter. A coordinator's `--least-grace` takes the place of that week. Changing it needs the nodes, as changing the grace does.
+- Hidden versions stop no bucket from being deleted, or made again. Once another bucket has had the name, only an `admin` token reaches those of the earlier one. Nor does a scoped token reach a bucket that was deleted before the token was made.
+- The grace period stands still while no gateway runs, or over f shards of any volume have failed or are out of every gateway's reach. It runs again once you have replaced their nodes. To keep a lost version's blob beyond that, run `shardtide restore ID`.
+- If nearly every disk is full to the last byte, `undelete` may exit with 75 though it has taken effect. Run it until it says that nothing is left, and once more when there is room.
+- A blob that has no name is brought back by its ID, with `shardtide restore`. A scoped token can do that only if it dropped its hold itself, and the ledger hasn't been rebuilt since.

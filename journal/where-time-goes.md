@@ -83,3 +83,8 @@ Each ran `scripts/sample-machine`, and `scripts/where-time-goes RUN SAMPLES` pri
 - The second run's new nodes shared their machines with the first run's retired ones, which were idle. That halves the script's figure for their pace, so the table leaves it out.
 - The final `fsck` of the second run was not waited for.
 - The run took 268 core-hours, with a rehearsal on 20 machines. A quarter of that was starting the machines.
+
+## Repeating it in release 0.3
+
+- To see where a change's time goes, run `scripts/sample-machine 127.0.0.1:7520 … > HOST.jsonl` on each machine meanwhile, with its processes' metrics ports. Collect those files in one folder, and run `scripts/where-time-goes run-1 FOLDER`.
+- `scripts/fleet-trial` needs no real fleet. With `127.0.0.x` for hosts, all of this runs on one machine, and needs no mounts or certificates.

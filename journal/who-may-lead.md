@@ -81,3 +81,34 @@ The cost of comparing positions is in the seconds that the ledger takes to retur
 
 - **In the first version a standby ignored a third server that was ahead.** With its disk five uploads old, and the primary late after a power cut, all three ended with no object.
 - **Patroni's recovery in single-user mode writes WAL,** which put roll-2's damaged server past both standbys. It now runs only once a rewind is known to be needed. The first version ran it whenever there was a successor. We guessed that this would leave a broken standby, but `pg_rewind` failed and the server was copied anew.
+
+## The ledger's servers in release 0.3
+
+- The package `shardtide-ledger` has Patroni 5.0.0, in `/usr/lib/shardtide`. It has [further rules](../deploy/patroni) of who may lead, so without it `fleet up` runs everything but PostgreSQL. From the source, `scripts/install-patroni /` installs the same.
+- A server that has been down leads only after it has compared its WAL with the others', and with the position that the primary writes to etcd each second. So a crash of the primary's PostgreSQL is a failover too.
+- [Overloaded machines take longer](early-failover.md#runs). Time counts against a primary only while a standby's own machine is prompt, so a load that all three share causes no failover. If a standby can't tell, the primary keeps its lease of 20 s. A server that has lost its role goes on as a standby, so **look at its disk.** The log has a line with `WARNING: repair` for each of these, and `shardtide_ledger_repairs_total` counts them.
+- An operator must remove a disk that has gone back in time. The checks can miss a disk that has gone back with its etcd, if the primary is away.
+- **Folders beside `DATA/patroni/postgres`** hold a server's old copy while it is rewound or copied anew, if no other standby has those commits and there is room. They are deleted afterwards.
+- A backup has to fit. One needs the ledger's size free, and as much again or an eighth of the disk, whichever is less. Older backups are deleted early to make that room, but never the newest.
+- A machine that begins a new copy of the ledger, as in a restore, keeps its earlier backups for 30 days besides. A ledger with no blob isn't backed up after another's.
+- A restored backup gets today's password. `backup-every` is at most 7 days, since the nodes keep only 30 days of edits.
+- A Patroni of your own, even 5.0.0, can still lose commits in five ways that the [packaged one](../docs/ledger.md#ledger-machines) can't. A paused primary can take the lead back if etcd revokes its successor's lease, as Debian 12's etcd may. A primary that restarts with an old or damaged disk keeps the lead. Until it is rewound, a deposed primary can acknowledge commits that it never got. Two primaries in a row can give their timelines the same number. And a new primary waits for no standby while a slow disk holds up its checkpointer. In each case the ledger then has to [catch up](../docs/ledger.md#catching-up).
+- Debian 12's 3.0.2 lets a deposed primary take the lead back, which erases commits. Set `synchronous_mode: true` and `synchronous_mode_strict: true`. Leave `maximum_lag_on_failover` at 1 MB, since it keeps a standby with an old disk from taking over. It also stops a failover in a burst of WAL, except under `fleet up`, to a standby that has run ever since it caught up. Before 5.0, stop the primary before its standbys, or only it can start the ledger again.
+- Several settings make a ledger unsafe. Uploads get 503 while the primary has `fsync = off`, or an empty `synchronous_standby_names` with several servers in the URL. So they do while Patroni has that at `*` or `ANY 1 (*)`: before 5.0 it does so for a moment in each failover, and 3.0.2 from its own restart until the next switchover. Otherwise coordinators can't check the replication behind a single address.
+- Only the authorities in `sslrootcert` can vouch for a server, though `sslmode=require` checks none if no password leaves the machine. Without that file, the machine's can, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR`. A malformed one among these is passed over.
+
+| fault | what the servers do by themselves | uploads wait for |
+| --- | --- | --- |
+| The primary is lost, frozen or cut off. | The synchronous standby takes over once both standbys have had no answer for 3 s. | about 7 s |
+| The primary's commits hang, or each takes over 0.4 s. | The same, after 6 s, if the standbys' own disks are four times as quick. | about 9 s |
+| The synchronous standby is lost, or its commits take over 0.4 s. | The other standby replaces it. | 5 to 10 s |
+| A standby reaches the primary, but gets no further for 20 s. | It is copied anew. | nothing, unless it is the only one |
+| A primary is lost before it has confirmed a commit. | Any server with all the earlier ones leads. | the lease of 20 s |
+
+`fleet up` sizes PostgreSQL so:
+
+| setting | | at most |
+| --- | --- | --- |
+| `shared_buffers` | an eighth of the memory, and at most a 64th of the disk | 16 GB |
+| `max_wal_size` | a 32nd of the disk, with a checkpoint every 30 minutes. A server that has crashed replays this much | 32 GB |
+| `wal_keep_size` | a 16th of the disk. A standby that misses more is copied anew | 64 GB |
