@@ -32,6 +32,7 @@ The gateway trades the code, since the pages may load nothing from elsewhere. Th
 **Not built:** an issuer that insists on a client's secret, groups that only its `userinfo` gives, refresh tokens, logging out at the issuer, and forgetting a person. The list of tokens has room for about 25,000.
 
 **A trial with the AWS CLI** signed 50 editors of five projects in, moved one, capped a project, found who had read a master, and shut one out. It showed that a refusal reached AWS's tools as JSON, which they couldn't read: the tests had only ever let them in.
+A second trial did the same from the manual alone, with the CLI and Chromium, and all of it worked. The manual had left out three things: the region in `~/.aws/config`, without which `aws s3 presign` makes a link that gets 403; that the CLI refuses a role's name of under 20 characters; and that an editor's group can't make the bucket. Its reads were minutes old, not a month.
 Not tried: a second make of issuer, 3,000 people who sign in within minutes, and a session through a failover or a change of the join secret.
 
 ## What it brings in

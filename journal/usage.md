@@ -49,3 +49,9 @@ With 1,000,000 objects on SQLite, in a lightly optimised build on a machine with
 Then `usage` took 25 ms, `quota set` 50 ms, `group set` and `token edit` 80 ms, and `token list` 34 ms. At that rate a billion rows take 14 hours.
 
 **Tests.** `edits::usage` in `recovery` compares the counts with the listings, with a recount and with a ledger that has caught up, after random edits that race the first count. `quotas::` has the rest.
+
+## In release 0.3
+
+- A blob with no name goes to any of the token's groups that has room. A token with scopes sees its own usage, its groups', and that of whole buckets.
+- A quota never refuses the retry of a saved put, or an admin's `undelete`.
+- After `upgrade --finish`, and after a rebuild that scans, starts from a snapshot or merges two ledgers, what was there is counted in the background.
