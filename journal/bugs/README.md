@@ -755,6 +755,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [lead-1b](lead-1b.md) | fixed | a deposed primary can't start if its successor is lost before the rewind ends |
 | [ledger-lost](ledger-lost.md) | partly fixed | a primary with only PostgreSQL's port cut off wasn't replaced |
 | [list-spelling](list-spelling.md) | fixed | a blank spoiled an address, and a capital split a rack |
+| [hash-lists](hash-lists.md) | fixed | `put --mhl` passed a damaged delivery |
 | [locked-lost](locked-lost.md) | open | a lost version that is locked forbids maintenance |
 | [log-decoy](log-decoy.md) | fixed | any request could have the access log name a key of its choice |
 | [lone-commit](lone-commit.md) | fixed | a new primary confirms commits alone while its checkpointer is held up |

@@ -1,7 +1,7 @@
 //! `put --mhl`: checking a delivery against its Media Hash List, of version 1 or the ASC's 2.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     hash::Hasher as _,
     io::{self, BufRead, BufReader, Write},
@@ -75,12 +75,18 @@ impl Write for Hashers {
     }
 }
 
-/// Each with the name of its element.
-type Hashes = Vec<(String, String)>;
+#[derive(Debug, PartialEq)]
+struct Hash {
+    /// The name of its element.
+    kind: String,
+    value: String,
+    /// The ASC's lists record a check that has failed with the hash of the damaged bytes.
+    has_failed: bool,
+}
 
 #[derive(Default)]
 struct Entry {
-    hashes: Hashes,
+    hashes: Vec<Hash>,
     is_met: AtomicBool,
 }
 
@@ -88,22 +94,29 @@ struct Entry {
 pub struct HashList(BTreeMap<PathBuf, Entry>);
 
 impl HashList {
+    /// With the lists that it refers to, as a day's does to each card's.
     pub fn read(path: &Path) -> Result<HashList> {
-        let read = || {
-            let folder = fs::canonicalize(path)?.parent().expect("it is a file").to_owned();
-            // The ASC's lists lie in a folder of their own, at the top of what they list.
-            let root = if folder.ends_with("ascmhl") { folder.join("..") } else { folder };
-            let mut all = BTreeMap::<_, Entry>::new();
-            for (name, hashes) in parse(BufReader::new(File::open(path)?))? {
-                // A list that was made on Windows.
-                let spellings = [root.join(&name), root.join(name.replace('\\', "/"))];
-                let real = spellings.iter().find_map(|it| fs::canonicalize(it).ok());
-                all.entry(real.unwrap_or(root.join(name))).or_default().hashes.extend(hashes);
+        let (mut all, mut unread) = (BTreeMap::<_, Entry>::new(), vec![path.to_owned()]);
+        let (mut seen, cant_use) = (BTreeSet::new(), |it: &Path| {
+            format!("can't use the list {}", printable(it.display()))
+        });
+        while let Some(path) = unread.pop() {
+            let real = fs::canonicalize(&path).with_context(|| cant_use(&path))?;
+            if !seen.insert(real.clone()) {
+                continue;
             }
-            ensure!(!all.is_empty(), "it lists no file");
-            anyhow::Ok(HashList(all))
-        };
-        read().with_context(|| format!("can't use the list {}", printable(path.display())))
+            let read = || parse(BufReader::new(File::open(&real)?));
+            let Parsed { files, lists } = read().with_context(|| cant_use(&path))?;
+            let folder = real.parent().expect("it is a file");
+            // The ASC's lists lie in a folder of their own, at the top of what they list.
+            let root = folder.parent().filter(|_| folder.ends_with("ascmhl")).unwrap_or(folder);
+            for (name, hashes) in files {
+                all.entry(locate(root, &name)).or_default().hashes.extend(hashes);
+            }
+            unread.extend(lists.iter().map(|name| locate(root, name)));
+        }
+        ensure!(!all.is_empty(), "{}: it lists no file", cant_use(path));
+        Ok(HashList(all))
     }
 
     /// Fails unless the bytes with this ID are the ones that are listed. Says whether the file is listed at all.
@@ -112,14 +125,18 @@ impl HashList {
             return Ok(false);
         };
         entry.is_met.store(true, Relaxed);
-        let hashers = entry.hashes.iter().filter_map(|it| Hasher::named(&it.0));
+        ensure!(
+            !entry.hashes.iter().any(|it| it.has_failed),
+            "the list says that it failed an earlier check, so it was not saved"
+        );
+        let hashers = entry.hashes.iter().filter_map(|it| Hasher::named(&it.kind));
         let (path, mut hashers) = (path.to_owned(), Hashers(hashers.collect()));
         let hash = move || copy_and_hash(File::open(path)?, &mut hashers).map(|it| (it.0, hashers));
         let _turn = READING.acquire().await;
         let (read, Hashers(hashers)) = blocking(hash).await?;
         ensure!(read == id, "it changed while it was being checked");
-        for (found, (kind, listed)) in hashers.into_iter().map(Hasher::finish).zip(&entry.hashes) {
-            let listed = printable(listed);
+        for (found, hash) in hashers.into_iter().map(Hasher::finish).zip(&entry.hashes) {
+            let (kind, listed) = (&hash.kind, printable(&hash.value));
             ensure!(
                 found == listed,
                 "its {kind} is {found}, and the list has {listed}, so it was not saved"
@@ -139,16 +156,30 @@ impl HashList {
 static READING: tokio::sync::Semaphore =
     tokio::sync::Semaphore::const_new(super::source::READ_AT_ONCE);
 
-/// Gives each file's path and hashes. The hashes of folders are left out.
-fn parse(xml: impl BufRead) -> Result<Vec<(String, Hashes)>> {
+fn locate(root: &Path, name: &str) -> PathBuf {
+    // A list that was made on Windows.
+    let spellings = [root.join(name), root.join(name.replace('\\', "/"))];
+    spellings.iter().find_map(|it| fs::canonicalize(it).ok()).unwrap_or(root.join(name))
+}
+
+#[derive(Default)]
+struct Parsed {
+    /// The hashes of folders are left out.
+    files: Vec<(String, Vec<Hash>)>,
+    lists: Vec<String>,
+}
+
+fn parse(xml: impl BufRead) -> Result<Parsed> {
     let (mut reader, mut buffer) = (Reader::from_reader(xml), vec![]);
-    let (mut all, mut open, mut text) = (vec![], Vec::<String>::new(), String::new());
-    let (mut path, mut hashes, mut is_whole) = (None, vec![], false);
+    let (mut all, mut open, mut text) = (Parsed::default(), Vec::<String>::new(), String::new());
+    let (mut path, mut hashes, mut has_failed, mut is_whole) = (None, vec![], false, false);
     loop {
         buffer.clear();
         match reader.read_event_into(&mut buffer)? {
             Event::Start(it) => {
                 open.push(String::from_utf8_lossy(it.local_name().as_ref()).into());
+                has_failed =
+                    it.try_get_attribute("action")?.is_some_and(|it| *it.value == *b"failed");
                 text.clear();
             }
             Event::Text(it) => text += &it.decode()?,
@@ -158,15 +189,16 @@ fn parse(xml: impl BufRead) -> Result<Vec<(String, Hashes)>> {
                 (name, Some("hash")) if name == "file" || name == "path" => {
                     path = Some(text.clone())
                 }
-                (name, Some("hash")) if Hasher::named(&name).is_some() => {
-                    hashes.push((name, text.trim().to_ascii_lowercase()))
+                (name, Some("hashlistreference")) if name == "path" => all.lists.push(text.clone()),
+                (kind, Some("hash")) if Hasher::named(&kind).is_some() => {
+                    hashes.push(Hash { kind, value: text.trim().to_ascii_lowercase(), has_failed })
                 }
                 (name, _) if name == "hash" => {
                     let path = path.take().context("an entry names no file")?;
                     if hashes.is_empty() {
                         bail!("{} has no xxHash of 64 or 128 bits, MD5 or SHA-1", printable(path));
                     }
-                    all.push((path, std::mem::take(&mut hashes)));
+                    all.files.push((path, std::mem::take(&mut hashes)));
                 }
                 (name, None) => is_whole = name == "hashlist",
                 _ => {}
@@ -204,15 +236,55 @@ mod tests {
         let second = "<hashlist xmlns='urn:ASC:MHL:v2.0'><hashes><directoryhash><path>d</path><content><md5>00</md5>\
                       </content></directoryhash><hash><path size='1'>a &#38; b</path><md5 action='original'>ab</md5></hash></hashes></hashlist>";
         for xml in [first, second] {
-            assert_eq!(
-                parse(xml.as_bytes()).unwrap(),
-                [("a & b".into(), vec![("md5".into(), "ab".into())])]
-            );
+            let hash = Hash { kind: "md5".into(), value: "ab".into(), has_failed: false };
+            assert_eq!(parse(xml.as_bytes()).unwrap().files, [("a & b".into(), vec![hash])]);
         }
         for wrong in
             [&first.replace("md5", "c4"), &first.replace("</hashlist>", ""), "<other/>", ""]
         {
             assert!(parse(wrong.as_bytes()).is_err(), "{wrong}");
         }
+    }
+
+    /// A day's folder with a card, whose one clip has the bytes `abc`, and the ASC's list of each.
+    fn day_with_a_card(hash: &str) -> tempfile::TempDir {
+        let day = tempfile::tempdir().unwrap();
+        let refer = |to| {
+            format!(
+                "<references><hashlistreference><path>{to}</path></hashlistreference></references>"
+            )
+        };
+        let clip = format!("<hashes><hash><path>clip</path>{hash}</hash></hashes>");
+        // The second reference makes a circle.
+        for (folder, inner) in
+            [("", refer("card/ascmhl/1.mhl")), ("card", clip + &refer("../ascmhl/1.mhl"))]
+        {
+            let folder = day.path().join(folder).join("ascmhl");
+            fs::create_dir_all(&folder).unwrap();
+            fs::write(folder.join("1.mhl"), format!("<hashlist>{inner}</hashlist>")).unwrap();
+        }
+        fs::write(day.path().join("card/clip"), "abc").unwrap();
+        day
+    }
+
+    async fn check_clip(day: &Path, list: &str) -> Result<bool> {
+        let id = ContentId(*blake3::hash(b"abc").as_bytes());
+        HashList::read(&day.join(list))?.check(&day.join("card/clip"), id).await
+    }
+
+    #[tokio::test]
+    async fn a_list_covers_the_files_of_those_that_it_refers_to() {
+        let day = day_with_a_card("<xxh64 action='verified'>44bc2cf5ad770999</xxh64>");
+        assert!(check_clip(day.path(), "ascmhl/1.mhl").await.unwrap());
+        fs::remove_dir_all(day.path().join("card")).unwrap();
+        let why = check_clip(day.path(), "ascmhl/1.mhl").await.unwrap_err();
+        assert!(why.to_string().contains("card/ascmhl/1.mhl"), "{why}");
+    }
+
+    #[tokio::test]
+    async fn the_hash_of_a_check_that_failed_vouches_for_nothing() {
+        let day = day_with_a_card("<xxh64 action='failed'>44bc2cf5ad770999</xxh64>");
+        let why = check_clip(day.path(), "card/ascmhl/1.mhl").await.unwrap_err();
+        assert!(why.to_string().contains("failed an earlier check"), "{why}");
     }
 }
