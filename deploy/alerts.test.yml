@@ -62,6 +62,7 @@ tests:
       - { series: 'shardtide_fill_ratio{cluster="full"}', values: 0.8x24 }
       - { series: 'shardtide_refuse_uploads_at_ratio{cluster="full"}', values: 0.8x24 }
       - { series: 'shardtide_fill_ratio{cluster="nearly"}', values: 0.72x24 }
+      - { series: 'shardtide_fill_ahead_ratio{cluster="nearly"}', values: 0x24 }
       - { series: 'shardtide_refuse_uploads_at_ratio{cluster="nearly"}', values: 0.8x24 }
       - { series: 'shardtide_fill_ratio{cluster="filling"}', values: 0.6+0.0001x24 }
       - { series: 'shardtide_refuse_uploads_at_ratio{cluster="filling"}', values: 0.8x24 }
@@ -87,6 +88,23 @@ tests:
           - exp_labels: { severity: critical, cluster: full }
             exp_annotations:
               summary: The fleet is full, and refuses uploads. Add nodes and advance the epoch, or delete.
+
+  - name: once the growth is known, it decides whether a fleet is filling
+    interval: 5m
+    input_series:
+      - { series: 'shardtide_fill_ratio{cluster="growing"}', values: 0.4x24 }
+      - { series: 'shardtide_fill_ahead_ratio{cluster="growing"}', values: 0.81x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="growing"}', values: 0.8x24 }
+      - { series: 'shardtide_fill_ratio{cluster="sized"}', values: 0.75x24 }
+      - { series: 'shardtide_fill_ahead_ratio{cluster="sized"}', values: 0.79x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="sized"}', values: 0.8x24 }
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: ShardtideFleetFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: growing }
+            exp_annotations:
+              summary: The fleet is nearly full, or will be full in two weeks. Add nodes.
 
   - name: a sick node, and an overdue scrub
     interval: 1m

@@ -75,14 +75,16 @@ groups:
         annotations:
           summary: The last change gave up on nodes that are still not ready. `shardtide status` names them.
 
-      # New nodes make room only once a change has finished, which takes days.
+      # New nodes make room only once a change has finished, which takes days. The coordinators say how
+      # full the fleet is by then, once they have seen a day's uploads.
       - alert: ShardtideFleetFilling
         expr: >
-          max by (cluster) (
+          max by (cluster) (shardtide_fill_ahead_ratio >= shardtide_refuse_uploads_at_ratio)
+          or max by (cluster) (
             shardtide_fill_ratio > shardtide_refuse_uploads_at_ratio - 0.1
               or shardtide_fill_ratio > 0.5
                 and predict_linear(shardtide_fill_ratio[1d], 14 * 86400) > shardtide_refuse_uploads_at_ratio
-          )
+          ) unless max by (cluster) (shardtide_fill_ahead_ratio > 0)
         for: 1h
         labels: { severity: warning }
         annotations:

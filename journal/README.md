@@ -31,7 +31,11 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [space-after-deleting](space-after-deleting.md): why nearly empty hard disks keep about 200 MB each.
 - [long-runs](long-runs.md): copying and reading back on hard disks with few seeks, and a bound that counts the rest.
-- [hard-disk-week](hard-disk-week.md): shared extents and a faster fill, which are built but not merged.
+- [hard-disk-week](hard-disk-week.md): the parts of a quicker change on 30 TB disks, and what a second reading found.
+- [shared-extents](shared-extents.md): one extent for a folder's frames and sidecars.
+- [filling-a-disk](filling-a-disk.md): what an upload and a fill cost a hard disk, and the bound that follows.
+- [room-between-changes](room-between-changes.md): forecasting the fill by last week's uploads.
+- [handing-edits-on](handing-edits-on.md): a new holder takes the record of edits from a node that it doesn't trust.
 - [shared-disk](shared-disk.md): why uploads sometimes collapse on the test machine's disk, and four cures that weren't kept. **Superseded** by [page-cache](page-cache.md), which has a likelier cause.
 
 ## Finding rot

@@ -53,9 +53,11 @@ Seed 1 of each, with n = 1,000, f = 75 and columns of 10, on the code of about 4
 `stayers-down` is new. A tenth of the fleet leaves, and other nodes with up to f shards are dead, so those that stay have about 825 slivers where a decode takes 850. Each stripe was decoded once, and it cost 12 s more than `at-once`.
 CI has it at a fifth of the size, which takes 27 s of a core and not 64, and has `handoff` at full size, which takes 13.
 
-## Small blobs in one extent: built, and not merged
+## Small blobs in one extent: the first try
 
-Each blob began an extent, and each extent costs every holder of a hard disk a seek in a change. With [the patch](patches/small-blobs.patch), for 703fe7f5, a blob that is one stripe of under 1 MB takes the next place in its gateway's shared extent.
+[Shared extents](shared-extents.md) have since taken its place.
+
+Each blob began an extent, and each extent costs every holder of a hard disk a seek in a change. With a patch for 703fe7f5, a blob that is one stripe of under 1 MB takes the next place in its gateway's shared extent.
 It is still its own stripe, with its own certificate and deletion. The store gathers such stripes until their extent is full or idle.
 
 In its test 4,000 blobs of 1 KB lie in at most 40 extents, deleting every other one frees just half of the slivers, and a rebuilt ledger has the other 2,000.

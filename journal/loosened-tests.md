@@ -258,7 +258,7 @@ Read by somebody who wrote none of them. Nothing was run for it.
 | `rows.rs` and the coordinator's rig make encrypted roots | As strict for new blobs, with the same limits. The 4 KB are no longer shown for a plain blob, which also has a row in `plain_leases` |
 | `versioning.py`: a rule may have `Days` | It follows the product. Three refusals take the place of one |
 | `stored/check.py` lists newer fields | As strict. Each must have its default |
-| in [a patch](patches/hard-disk-week.patch): a hard disk is charged one seek for each piece; an extent ends only with a long blob | They follow the product, and are as exact. The first shortens the bound. Its measurement was not checked |
+| in [the work for hard disks](hard-disk-week.md): a hard disk is charged one seek for each piece (since taken back); an extent ends only with a long blob | They follow the product, and are as exact. The first shortens the bound. Its measurement was not checked |
 | in that patch: the bound's time for the record of edits; D12's expected failure; `node_secrets.rs` lists two more calls | As strict. The old figure stays for version 12 and plain pages, and the lists are still exact |
 | in that patch: a storm's uploads each name a folder | It keeps the storms' workload. So no storm has small blobs that share an extent |
 | 58ce9743: 61 links, for 41 | It follows the product, and is still an exact count |

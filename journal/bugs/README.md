@@ -613,7 +613,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D3](D3.md) | not reproduced | A gateway refused for 100 s after a pause | – | – |
 | [D4](D4.md) | no promise broken | Stalls of 7 to 17 s on slow disks and after a power cut. One on a saturated machine is [C6](C6.md) | – | – |
 | [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
-| [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
+| [D12](D12.md) | fixed | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | `a_node_that_starts_loads_no_row_for_each_lease_that_has_been_emptied` | sparse leases are not merged |
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
 | [read-all](read-all.md) | the test was wrong | A test read a blob that its own load had deleted | – | – |
 | [B4](B4.md) | fixed | A rebuild brought back deleted blobs | – | – |

@@ -1,5 +1,9 @@
 //! Giving stripes their numbers: an extent of a leased block for each upload, and its next place
 //! for each stripe. No number is given twice, whatever becomes of its stripe.
+//!
+//! Each extent costs every hard disk a seek in a change. So there a [folder's](Folder) uploads continue
+//! one extent, and one that proves large has it to itself until it ends. They share nothing else:
+//! stripes are certified, dropped and recorded one by one. `journal/shared-extents.md` has the figures.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,8 +15,17 @@ use protocol::{Code, Extent, Lease, MultipartId, Stripe, StripeId, Volume};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
+use crate::folder::Folder;
+
 /// The next lease is asked for when this few extents are left, so that no upload waits for it.
 const RUNNING_OUT: u32 = 128;
+
+/// A shared extent has at most this much data for each shard, which a disk reads in less than a seek's
+/// time. More would gain little, and all of it goes to one file, which a small disk must have room to heal.
+const SHARED_BYTES_A_SHARD: usize = 1 << 20;
+
+/// A blob is small if a shared extent has room for so many of it: 92 MB with 1,000 shards.
+const SMALL_BLOBS: usize = 8;
 
 /// Whose stripes go into one extent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +34,24 @@ pub enum Writer {
     Request(u64),
     /// All the requests of an upload in parts.
     Multipart(MultipartId),
+    /// The uploads there that are small so far.
+    Folder(Folder),
+}
+
+/// What decides the extent of an upload's next stripe.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    pub writer: Writer,
+    /// Without one it shares nothing.
+    pub folder: Option<Folder>,
+    /// The least that its blob can have.
+    pub blob_len: u64,
+}
+
+impl From<Writer> for Source {
+    fn from(writer: Writer) -> Source {
+        Source { writer, folder: None, blob_len: 0 }
+    }
 }
 
 /// A stripe's number. The gateway doesn't close its extent while this lives.
@@ -34,6 +65,9 @@ pub struct Numbering {
     leases: BTreeMap<Lease, Block>,
     open: BTreeMap<Writer, OpenExtent>,
     volume_bytes: Vec<u64>,
+    /// From an extent's beginning. Going by its last stripe, a trickle would keep it open for hours, and
+    /// hold back the garbage of all its lease's later extents.
+    pub shared_for: Duration,
 }
 
 /// What has become of a lease's extents, which are counted from its first.
@@ -49,6 +83,8 @@ struct OpenExtent {
     extent: Extent,
     places: usize,
     bytes: usize,
+    folder: Option<Folder>,
+    began: Instant,
     last_active: Instant,
     in_use: Arc<()>,
 }
@@ -58,20 +94,29 @@ impl Numbering {
     /// there is none.
     pub fn take(
         &mut self,
-        writer: Writer,
+        Source { writer: own, folder, blob_len }: Source,
         len: usize,
         code: Code,
         volumes: &[Volume],
         now: Instant,
     ) -> Option<Ticket> {
+        let folder = folder.filter(|_| !self.shared_for.is_zero());
+        let full = Extent::FULL_STRIPES * Stripe::capacity(code);
+        let shared = full.min(SHARED_BYTES_A_SHARD * code.shards());
+        let is_small = blob_len <= (shared / SMALL_BLOBS) as u64 && !self.open.contains_key(&own);
+        let (writer, most_bytes) = match folder {
+            Some(folder) if is_small => (Writer::Folder(folder), shared),
+            _ => (own, full),
+        };
         let fits = |open: &OpenExtent| {
             open.places < Extent::PLACES
-                && open.bytes + len <= Extent::FULL_STRIPES * Stripe::capacity(code)
+                && open.bytes + len <= most_bytes
                 && self.leases.contains_key(&open.lease)
                 && volumes.contains(&open.lease.volume)
         };
-        let mut open =
-            self.open.remove(&writer).filter(fits).or_else(|| self.open_extent(volumes, now))?;
+        let mut candidates = [own].into_iter().chain(folder.map(Writer::Folder));
+        let continued = candidates.find_map(|it| self.open.remove(&it).filter(fits));
+        let mut open = continued.or_else(|| self.open_extent(folder, volumes, now))?;
         let (volume, number) = (open.lease.volume, open.extent.stripe(open.places as u8));
         let ticket = Ticket { id: StripeId { volume, number }, _in_use: open.in_use.clone() };
         (open.places, open.bytes, open.last_active) = (open.places + 1, open.bytes + len, now);
@@ -84,7 +129,12 @@ impl Numbering {
 
     /// Takes the emptier of two volumes drawn at random. That evens them out, and a new volume
     /// draws no more than twice its share of the traffic.
-    fn open_extent(&mut self, volumes: &[Volume], now: Instant) -> Option<OpenExtent> {
+    fn open_extent(
+        &mut self,
+        folder: Option<Folder>,
+        volumes: &[Volume],
+        now: Instant,
+    ) -> Option<OpenExtent> {
         let usable = self.leases.iter().filter(|(_, block)| block.left() > 0);
         let mut usable: Vec<Lease> = usable.map(|(&lease, _)| lease).collect();
         usable.dedup_by_key(|lease| lease.volume);
@@ -95,21 +145,37 @@ impl Numbering {
         let extent = lease.extent(block.opened);
         block.opened += 1;
         block.in_use.push_back(Arc::downgrade(&in_use));
-        Some(OpenExtent { lease, extent, places: 0, bytes: 0, last_active: now, in_use })
+        Some(OpenExtent {
+            lease,
+            extent,
+            places: 0,
+            bytes: 0,
+            folder,
+            began: now,
+            last_active: now,
+            in_use,
+        })
     }
 
-    /// Its next stripe, should one come, begins another extent.
-    pub fn end(&mut self, writer: Writer) {
-        self.open.remove(&writer);
+    /// The rest of its extent goes to its folder, unless that has one.
+    pub fn end(&mut self, writer: Writer, now: Instant) {
+        if let Some(open @ OpenExtent { folder: Some(folder), .. }) = self.open.remove(&writer)
+            && now - open.began < self.shared_for
+        {
+            self.open.entry(Writer::Folder(folder)).or_insert(open);
+        }
     }
 
-    /// Ends the extents of writers that have had no request for so long.
+    /// Ends the extents of writers that have had no request for so long, and the folders' old ones.
     pub fn end_idle(&mut self, active: &BTreeSet<Writer>, idle: Duration, now: Instant) {
         self.open.retain(|writer, open| {
             if active.contains(writer) {
                 open.last_active = now;
             }
-            now - open.last_active < idle
+            match writer {
+                Writer::Folder(_) => now - open.began < self.shared_for,
+                _ => now - open.last_active < idle,
+            }
         });
     }
 
@@ -157,139 +223,4 @@ impl Block {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const LEASE: Lease = Lease { volume: Volume(0), block: 3 };
-    const NEXT: Lease = Lease { volume: Volume(0), block: 9 };
-    const PARTS: Writer = Writer::Multipart(MultipartId([1; 16]));
-
-    fn code() -> Code {
-        Code::red_stuff(1000, 100).unwrap()
-    }
-
-    fn leased(leases: &[Lease]) -> Numbering {
-        let mut numbering = Numbering::default();
-        numbering.adopt(&[], leases.iter().copied().collect(), vec![0; 2]);
-        numbering
-    }
-
-    fn ticket(numbering: &mut Numbering, writer: Writer, len: usize) -> Option<Ticket> {
-        numbering.take(writer, len, code(), &[Volume(0), Volume(1)], Instant::now())
-    }
-
-    /// The extent, counted from the first of `LEASE`, and the place.
-    fn take(numbering: &mut Numbering, writer: Writer, len: usize) -> (u64, u8) {
-        let number = ticket(numbering, writer, len).unwrap().id.number;
-        (number.extent().0 - LEASE.extent(0).0, number.place())
-    }
-
-    #[test]
-    fn an_extent_ends_at_the_bytes_of_32_stripes_or_at_256_places() {
-        let full = Stripe::capacity(code());
-        for (len, places) in [(full, 32), (full / 2, 64), (8 << 20, 87), (1, 256)] {
-            let mut numbering = leased(&[LEASE]);
-            let taken = (0..=places).map(|_| take(&mut numbering, PARTS, len));
-            assert!(taken.eq((0..places).map(|place| (0, place as u8)).chain([(1, 0)])), "{len}");
-        }
-    }
-
-    #[test]
-    fn a_manifest_with_no_data_joins_a_full_extent() {
-        let mut numbering = leased(&[LEASE]);
-        (0..32).for_each(|_| _ = take(&mut numbering, PARTS, Stripe::capacity(code())));
-        assert_eq!(take(&mut numbering, PARTS, 0), (0, 32));
-    }
-
-    #[test]
-    fn writers_that_take_turns_each_fill_an_extent_of_their_own() {
-        let mut numbering = leased(&[LEASE]);
-        let (a, b) = (Writer::Request(0), PARTS);
-        let taken = [a, b, b, a, b].map(|writer| take(&mut numbering, writer, 9));
-        assert_eq!(taken, [(0, 0), (1, 0), (1, 1), (0, 1), (1, 2)]);
-        numbering.end(b);
-        assert_eq!([b, a].map(|writer| take(&mut numbering, writer, 9)), [(2, 0), (0, 2)]);
-    }
-
-    #[test]
-    fn an_extent_closes_once_it_and_all_before_it_have_ended_and_have_no_ticket() {
-        let mut numbering = leased(&[LEASE]);
-        let writers = [0, 1, 2].map(Writer::Request);
-        let [first, second, third] = writers.map(|writer| ticket(&mut numbering, writer, 9));
-        drop((first, third));
-        assert_eq!(numbering.leases_in_use(), [(LEASE, 0)]);
-        writers.into_iter().for_each(|writer| numbering.end(writer));
-        assert_eq!(numbering.leases_in_use(), [(LEASE, 1)]);
-        drop(second);
-        assert_eq!(numbering.leases_in_use(), [(LEASE, 3)]);
-    }
-
-    #[test]
-    fn an_extent_outlasts_a_slow_request_and_a_pause_but_not_a_long_silence() {
-        let (mut numbering, start) = (leased(&[LEASE]), Instant::now());
-        numbering.take(PARTS, 9, code(), &[Volume(0)], start);
-        for (second, active, closed) in [(100, true, 0), (159, false, 0), (160, false, 1)] {
-            let active = active.then_some(PARTS).into_iter().collect();
-            numbering.end_idle(
-                &active,
-                Duration::from_secs(60),
-                start + Duration::from_secs(second),
-            );
-            assert_eq!(numbering.leases_in_use(), [(LEASE, closed)], "at {second} s");
-        }
-    }
-
-    #[test]
-    fn a_lease_is_used_to_its_end_and_the_next_is_wanted_in_time() {
-        let mut numbering = leased(&[LEASE]);
-        for nth in 0..Lease::EXTENTS {
-            assert_eq!(numbering.runs_short(LEASE.volume), nth >= Lease::EXTENTS - RUNNING_OUT);
-            numbering.end(PARTS);
-            assert_eq!(take(&mut numbering, PARTS, 9), (nth.into(), 0));
-        }
-        assert!(
-            !numbering.has_extents() && ticket(&mut numbering, Writer::Request(0), 9).is_none()
-        );
-        assert_eq!(take(&mut numbering, PARTS, 9), (1023, 1));
-        assert_eq!(numbering.leases_in_use(), [(LEASE, 1023)]);
-        numbering.end(PARTS);
-        assert_eq!(numbering.leases_in_use(), []);
-    }
-
-    #[test]
-    fn a_lease_that_is_lost_takes_its_open_extents_along_and_never_comes_back() {
-        let lose: [fn(&mut Numbering); 2] = [
-            |numbering| numbering.adopt(&[(LEASE, 0)], [NEXT].into(), vec![]),
-            // The answer was written before the lease closed.
-            |numbering| {
-                numbering.give_up(LEASE);
-                numbering.adopt(&[(LEASE, 0)], [LEASE, NEXT].into(), vec![]);
-            },
-        ];
-        for lose in lose {
-            let mut numbering = leased(&[LEASE]);
-            take(&mut numbering, PARTS, 9);
-            lose(&mut numbering);
-            let id = ticket(&mut numbering, PARTS, 9).unwrap().id;
-            assert_eq!(id.number, NEXT.extent(0).stripe(0));
-        }
-    }
-
-    #[test]
-    fn an_extent_ends_when_its_volume_takes_no_more_and_no_other_lease_stands_in() {
-        let mut numbering = leased(&[LEASE, Lease { volume: Volume(1), block: 0 }]);
-        let mut take_in =
-            |volume| numbering.take(PARTS, 9, code(), &[Volume(volume)], Instant::now());
-        let taken = [0, 1, 2].map(|volume| take_in(volume).map(|it| it.id.volume));
-        assert_eq!(taken, [Some(Volume(0)), Some(Volume(1)), None]);
-    }
-
-    #[test]
-    fn an_extent_stays_in_its_volume_and_the_next_goes_to_the_emptier() {
-        let mut numbering = leased(&[LEASE, Lease { volume: Volume(1), block: 0 }]);
-        let mut volume = |writer| ticket(&mut numbering, writer, 1 << 20).unwrap().id.volume;
-        let first = volume(PARTS);
-        assert_eq!([volume(PARTS), volume(PARTS)], [first; 2]);
-        assert_ne!(volume(Writer::Request(0)), first);
-    }
-}
+mod tests;

@@ -14,7 +14,7 @@ use protocol::{
     Cause, Code, Epoch, Lease, Moment, MultipartId, UploadId, Volume,
     catalog::CatalogError,
     fleet::{Fleet, Settings},
-    to_coordinator::Renew,
+    to_coordinator::{Renew, Renewed},
 };
 use tokio::{
     sync::Notify,
@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER, may_pass,
-    numbering::{Numbering, Ticket, Writer},
+    numbering::{Numbering, Source, Ticket, Writer},
     outage,
 };
 
@@ -74,7 +74,7 @@ impl State {
 /// the stripes that no blob or part has taken.
 pub struct Claim {
     pub id: UploadId,
-    pub writer: Writer,
+    pub source: Source,
     state: Arc<Mutex<State>>,
 }
 
@@ -94,8 +94,8 @@ impl Drop for Claim {
         state.uploads.remove(&self.id.serial);
         state.with_stripes.remove(&self.id.serial);
         state.expired.remove(&self.id.serial);
-        if let Writer::Request(_) = self.writer {
-            state.numbering.end(self.writer);
+        if let writer @ Writer::Request(_) = self.source.writer {
+            state.numbering.end(writer, Instant::now());
         }
     }
 }
@@ -233,7 +233,11 @@ impl Session {
         let writer = part_of.map_or(Writer::Request(serial), Writer::Multipart);
         state.next_upload += 1;
         state.uploads.insert(serial, writer);
-        Claim { id: UploadId { session: self.id, serial }, writer, state: self.state.clone() }
+        Claim {
+            id: UploadId { session: self.id, serial },
+            source: writer.into(),
+            state: self.state.clone(),
+        }
     }
 
     pub fn note_certified(&self, UploadId { serial, .. }: UploadId) {
@@ -245,12 +249,12 @@ impl Session {
 
     /// The upload has been completed or aborted. Other gateways learn that from its silence.
     pub fn end_multipart(&self, id: MultipartId) {
-        self.state.lock().numbering.end(Writer::Multipart(id));
+        self.state.lock().numbering.end(Writer::Multipart(id), Instant::now());
     }
 
     async fn ticket(
         &self,
-        writer: Writer,
+        source: Source,
         len: usize,
         code: Code,
         volumes: impl Fn() -> Result<Arc<[Volume]>>,
@@ -258,7 +262,7 @@ impl Session {
         let wait = async {
             loop {
                 let renewed = self.renewed.notified();
-                match self.try_ticket(writer, len, code, &volumes()?)? {
+                match self.try_ticket(source, len, code, &volumes()?)? {
                     Some(ticket) => return Ok(ticket),
                     None => renewed.await,
                 }
@@ -269,13 +273,13 @@ impl Session {
 
     fn try_ticket(
         &self,
-        writer: Writer,
+        source: Source,
         len: usize,
         code: Code,
         volumes: &[Volume],
     ) -> Result<Option<Ticket>> {
         let mut state = self.state.lock();
-        let ticket = state.numbering.take(writer, len, code, volumes, Instant::now());
+        let ticket = state.numbering.take(source, len, code, volumes, Instant::now());
         if state.exhausted {
             return ticket.map(Some).ok_or_else(exhausted);
         }
@@ -312,6 +316,15 @@ fn longest_pause(settings: &Settings) -> Duration {
     settings.delete_after.max(settings.dead_after).min(Duration::from_secs(600))
 }
 
+/// A folder's uploads continue an extent for as long as a hard disk gathers one in memory. Not in a
+/// fleet that is full, which needs its garbage now.
+fn shared_for(renewed: &Renewed, settings: &Settings) -> Duration {
+    match renewed.has_hard_disks && renewed.fill < Fleet::REFUSE_UPLOADS_AT {
+        true => longest_pause(settings).min(Duration::from_secs(60)),
+        false => Duration::ZERO,
+    }
+}
+
 fn cannot_save(cause: Cause, why: impl std::fmt::Display) -> Error {
     Error::Unavailable(cause, format!("no upload can be saved: {why}"))
 }
@@ -321,13 +334,13 @@ fn exhausted() -> Error {
 }
 
 impl Client {
-    /// Numbers the writer's next stripe, which has so much data. The nodes get a mark for the lease
+    /// Numbers an upload's next stripe, which has so much data. The nodes get a mark for the lease
     /// first. A ledger could otherwise lose it unnoticed, and give the number to another stripe, for
     /// which these slivers would pass.
-    pub(crate) async fn ticket(&self, writer: Writer, len: usize) -> Result<Ticket> {
+    pub(crate) async fn ticket(&self, source: Source, len: usize) -> Result<Ticket> {
         let Fleet { code, settings, .. } = *self.view()?.fleet;
         self.session.wake_up(Settings::SESSION_TIMEOUT_FACTOR * settings.dead_after).await;
-        let ticket = self.session.ticket(writer, len, code, || self.volumes_to_write()).await?;
+        let ticket = self.session.ticket(source, len, code, || self.volumes_to_write()).await?;
         if self.session.state.lock().unmarked.contains(&Lease::of(ticket.id)) {
             self.mark_leases().await?;
         }
@@ -372,6 +385,7 @@ impl Client {
             };
             let may_rest = {
                 let mut state = session.state.lock();
+                state.numbering.shared_for = shared_for(&renewed, &view.fleet.settings);
                 (state.fill, state.exhausted) = (renewed.fill, renewed.exhausted);
                 (state.has_losses, state.refusal) = (renewed.has_losses, renewed.refusal);
                 if let Some(with_stripes) = &renewed.with_stripes {

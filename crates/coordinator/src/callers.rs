@@ -46,6 +46,7 @@ impl Coordinator {
                 SyncScrubs::KIND,
                 CopyEdits::KIND,
                 CopyUnsaved::KIND,
+                protocol::handed_edits::FindRows::KIND,
                 TakeRepairTurn::KIND,
                 EndRepairTurn::KIND,
                 protocol::processes::Register::KIND,

@@ -12,6 +12,7 @@ use protocol::{
     },
     encoding,
     events::{FoundEvents, ListEvents},
+    handed_edits::{FindRows, FoundRows},
 };
 
 use crate::{Coordinator, catalog::Reply};
@@ -89,6 +90,18 @@ impl Coordinator {
         let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
         let after = after.max(self.ledger.reader().saved_edit(seen).await?);
         self.copy_edits(CopyEdits { seen, rebuilt, after }).await
+    }
+
+    pub(crate) async fn find_rows(
+        self: Arc<Self>,
+        FindRows { seen, rows }: FindRows,
+    ) -> Result<FoundRows, RpcError> {
+        if rows.len() > FindRows::MOST {
+            return Err(RpcError::invalid("those are too many rows to look for at once"));
+        }
+        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
+        let rows = self.ledger.reader().edits_among(seen, rows).await?;
+        Ok(FoundRows { rows, rebuilt: fleet.history.last_rebuild(), keys: fleet.keys.clone() })
     }
 
     pub(crate) async fn list_events(self: Arc<Self>, list: ListEvents) -> Reply<FoundEvents> {

@@ -11,7 +11,8 @@ use crate::warnings::names;
 
 /// In whole sentences.
 pub fn of(fleet: &Fleet, plan: &Plan, usage: &Usage, now: Duration) -> Vec<String> {
-    let all = [unreplaced(fleet, plan, now), too_full(fleet, plan, usage), thickened(fleet, plan)];
+    let room = too_full(fleet, plan, usage).or_else(|| fills_up(fleet, plan, usage));
+    let all = [unreplaced(fleet, plan, now), room, thickened(fleet, plan)];
     all.into_iter().flatten().collect()
 }
 
@@ -42,6 +43,20 @@ fn too_full(fleet: &Fleet, plan: &Plan, usage: &Usage) -> Option<String> {
             100.0 * fill,
             100.0 * Fleet::REFUSE_UPLOADS_AT,
             fleet.member(node).profile.domain
+        )
+    })
+}
+
+fn fills_up(fleet: &Fleet, plan: &Plan, usage: &Usage) -> Option<String> {
+    let has_room = usage.growth.is_known && fleet.fill(usage) < Fleet::REFUSE_UPLOADS_AT;
+    let fill = has_room.then(|| fleet.fill_at_bound(plan, usage))?;
+    (fill >= Fleet::REFUSE_UPLOADS_AT).then(|| {
+        format!(
+            "If the next change takes its bound, uploads like last week's would fill the fleet to \
+             {:.0}% before it ends, and they stop at {:.0}%. Begin it now. More new nodes would take \
+             more of them meanwhile.",
+            100.0 * fill,
+            100.0 * Fleet::REFUSE_UPLOADS_AT,
         )
     })
 }

@@ -13,7 +13,7 @@ use protocol::{
     CommitNumber, Incarnation, NodeId, RpcError,
     edits::PROMISED_FOR,
     encoding,
-    fleet::{Assignment, Evidence, Fleet, Member, Observation},
+    fleet::{Assignment, Evidence, Fleet, Growth, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ pub struct Liveness {
     /// Drawn anew for each update, so that a ledger which has gone back doesn't repeat one.
     #[serde(default)]
     pub version: u64,
+    #[serde(default)]
+    pub growth: Growth,
 }
 
 /// What this coordinator has seen since its last liveness update.

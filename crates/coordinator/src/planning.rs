@@ -76,8 +76,10 @@ impl Snapshot {
     /// The plan's, with a warning of all that it would leave wrong.
     pub fn forecast(&self, plan: Plan) -> Forecast {
         let mut warnings = harms::of(&self.fleet, &plan, &self.usage, self.now);
+        let fill_at_bound = Some(self.fleet.fill_at_bound(&plan, &self.usage));
         warnings.extend(plan.forecast.warning);
-        Forecast { warning: (!warnings.is_empty()).then(|| warnings.join(" ")), ..plan.forecast }
+        let warning = (!warnings.is_empty()).then(|| warnings.join(" "));
+        Forecast { warning, fill_at_bound, ..plan.forecast }
     }
 
     pub fn has_room(&self) -> bool {

@@ -56,6 +56,7 @@ pub struct Basis {
     instance: Instance,
     commits: Commits,
     clocks: Clocks,
+    blob_bytes: u64,
     /// If the pass updates the liveness record.
     pub liveness_version: Option<u64>,
 }
@@ -91,7 +92,8 @@ impl ReconcilePass {
             false => None,
         };
         let (fleet, commits) = (txn.shared_fleet().clone(), txn.commits().clone());
-        Ok(Basis { fleet, instance: txn.instance(), commits, clocks, liveness_version })
+        let (instance, blob_bytes) = (txn.instance(), txn.blob_bytes());
+        Ok(Basis { fleet, instance, commits, clocks, blob_bytes, liveness_version })
     }
 
     /// Whether the rest can wait for the next pass that has news.
@@ -105,6 +107,7 @@ impl ReconcilePass {
         // One that was read without the lock may be of a later time, or from another server.
         basis.liveness_version.take_if(|it| stored.as_ref().is_none_or(|read| read.version != *it));
         let liveness = stored.map(|mut liveness| {
+            liveness.growth.note(now, basis.blob_bytes);
             let writes = liveness.update(&mut fleet, &basis.commits, &self.seen, basis.clocks);
             let rollback_check = self.rollback_check.after(&liveness, &fleet, basis.instance);
             (writes, Outcome { liveness: Arc::new(liveness), rollback_check })

@@ -1,10 +1,10 @@
 //! What the nodes say of their disks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::LedgerSummary;
 use protocol::{
-    NodeId, Space,
+    ClusterVersion, NodeId, Space,
     fleet::{Fleet, Usage},
     to_coordinator::Vitals,
 };
@@ -12,7 +12,7 @@ use telemetry::Sink;
 
 use crate::{liveness::Liveness, warnings::names};
 
-/// How far below the fill limit `status` begins to warn, as the alert does.
+/// How far below the fill limit `status` begins to warn, as the alert does, until the growth is known.
 const WARN_BEFORE: f64 = 0.1;
 
 /// What one slice of each volume stores.
@@ -27,6 +27,7 @@ pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
         sizes.fold((0.0, 0.0), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1 as f64));
     Usage {
         padding: (taken / f64::max(slivers, 1.0) - 1.0).max(0.0),
+        growth: liveness.growth.rate(summary.now(), summary.totals().1),
         slice_bytes: slice_bytes(summary),
         disks: disks(&summary.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
@@ -36,6 +37,7 @@ pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
         leases: vec![],
         blobs: summary.volume_blobs(),
         edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
+        plain_edits_bytes: liveness.vitals.iter().map(|it| it.plain_edits_bytes).collect(),
     }
 }
 
@@ -71,6 +73,12 @@ fn nodes_with(fleet: &Fleet, liveness: &Liveness, like: impl Fn(&Vitals) -> bool
     chosen.map(|((node, _), _)| node).collect()
 }
 
+/// Whether most nodes have. An older node would write each blob of a shared extent by itself.
+pub fn has_hard_disks(fleet: &Fleet, liveness: &Liveness) -> bool {
+    let count = |is_hard| nodes_with(fleet, liveness, |it| it.has_hard_disk == is_hard).len();
+    fleet.version >= ClusterVersion::V13 && count(true) > count(false)
+}
+
 fn is_low(vitals: &Vitals) -> bool {
     vitals.space.is_some_and(Space::is_low)
 }
@@ -80,7 +88,13 @@ fn forgotten_stripes(liveness: &Liveness) -> u64 {
     liveness.vitals.iter().map(|vitals| vitals.forgotten_stripes).max().unwrap_or(0)
 }
 
-pub fn warnings(fleet: &Fleet, liveness: &Liveness, fill: f64) -> Vec<String> {
+/// `ahead` is [`Fleet::fill_ahead`].
+pub fn warnings(
+    fleet: &Fleet,
+    liveness: &Liveness,
+    fill: f64,
+    ahead: Option<(f64, Duration)>,
+) -> Vec<String> {
     let mut warnings = vec![];
     let reporters = nodes_with(fleet, liveness, |vitals| vitals.forgotten_stripes > 0);
     if !reporters.is_empty() {
@@ -98,12 +112,17 @@ pub fn warnings(fleet: &Fleet, liveness: &Liveness, fill: f64) -> Vec<String> {
              or delete blobs.",
             100.0 * fill
         ));
-    } else if fill >= Fleet::REFUSE_UPLOADS_AT - WARN_BEFORE {
+    } else if ahead.map_or(fill + WARN_BEFORE, |it| it.0) >= Fleet::REFUSE_UPLOADS_AT {
+        let outlook = ahead.map(|(fill, time)| {
+            let (fill, days) = (100.0 * fill, time.as_secs_f64() / 86_400.0);
+            format!(" That can take {days:.1} days, and uploads like last week's would make it {fill:.0}%.")
+        });
         warnings.push(format!(
             "The fleet is {:.0}% full, and uploads stop at {:.0}%. Add nodes now: they make room \
-             only once a change has finished.",
+             only once a change has finished.{}",
             (100.0 * fill).floor(),
-            100.0 * Fleet::REFUSE_UPLOADS_AT
+            100.0 * Fleet::REFUSE_UPLOADS_AT,
+            outlook.unwrap_or_default()
         ));
     }
     let low = nodes_with(fleet, liveness, is_low);
@@ -118,13 +137,19 @@ pub fn warnings(fleet: &Fleet, liveness: &Liveness, fill: f64) -> Vec<String> {
 }
 
 pub fn measure(summary: &LedgerSummary, liveness: &Liveness, sink: &mut Sink) {
-    sink.gauge("fill_ratio", "How full the fleet is", fill(summary, liveness));
+    let (fleet, usage) = (&summary.view().fleet, usage(summary, liveness));
+    sink.gauge("fill_ratio", "How full the fleet is", fleet.fill(&usage));
+    sink.gauge(
+        "fill_ahead_ratio",
+        "The fill until the next change can have made room, by last week's uploads; 0 if unknown",
+        fleet.fill_ahead(&usage, summary.now()).map_or(0.0, |(fill, _)| fill),
+    );
     sink.gauge(
         "refuse_uploads_at_ratio",
         "The fill from which uploads are refused",
         Fleet::REFUSE_UPLOADS_AT,
     );
-    let low = nodes_with(&summary.view().fleet, liveness, is_low).len();
+    let low = nodes_with(fleet, liveness, is_low).len();
     sink.gauge("nodes_low_on_space", "Nodes that delete without the delay", low as f64);
     sink.gauge(
         "forgotten_stripes",
@@ -135,8 +160,6 @@ pub fn measure(summary: &LedgerSummary, liveness: &Liveness, sink: &mut Sink) {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use protocol::{
         ClusterId, Code,
         fleet::{Profile, Settings},
@@ -155,6 +178,21 @@ mod tests {
             |next: Vitals| next.following(&vitals(90, 80, false)).space.unwrap().condemned;
         let next = [vitals(90, 0, true), vitals(90, 0, false), vitals(0, 0, true)];
         assert_eq!(next.map(condemned), [80, 0, 0]);
+    }
+
+    #[test]
+    fn status_warns_by_the_growth_once_that_is_known() {
+        let fleet = crate::harms::tests::fleet(10, 10);
+        let warning = |fill, ahead: Option<f64>| {
+            let ahead = ahead.map(|it| (it, Duration::from_secs(13 * 86_400)));
+            warnings(&fleet, &Liveness::default(), fill, ahead).concat()
+        };
+        assert!(warning(0.71, None).contains("Add nodes now"));
+        assert!(
+            warning(0.6, Some(0.83))
+                .contains("13.0 days, and uploads like last week's would make it 83%")
+        );
+        assert_eq!([warning(0.69, None), warning(0.75, Some(0.79))], ["", ""]);
     }
 
     #[test]

@@ -28,14 +28,15 @@ impl Coordinator {
         let look = move || {
             let status = status(&summary, &liveness, this.progress(&summary, &liveness));
             let usage = space::usage(&summary, &liveness);
-            (status, summary.view().clone(), usage, summary.now(), liveness)
+            let ahead = summary.view().fleet.fill_ahead(&usage, summary.now());
+            (status, summary.view().clone(), usage, ahead, summary.now(), liveness)
         };
-        let (mut status, view, usage, now, mut liveness) = self.walk_fleet(look).await?;
+        let (mut status, view, usage, ahead, now, mut liveness) = self.walk_fleet(look).await?;
         // Another coordinator may just have finished a change, on hearing that a stripe is lost.
         if view.fleet.changes.iter().any(|change| change.finished >= Some(liveness.updated)) {
             liveness = self.read_liveness().await.map_or(liveness, Arc::new);
         }
-        status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
+        status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill, ahead));
         status.warnings.splice(..0, self.durability_warning());
         status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
         status.warnings.extend(status.plan_warnings.clone());

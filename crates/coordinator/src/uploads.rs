@@ -15,7 +15,7 @@ use protocol::{
     },
 };
 
-use crate::{Coordinator, STALE_AFTER, liveness::OUT_OF_TOUCH};
+use crate::{Coordinator, STALE_AFTER, liveness::OUT_OF_TOUCH, space};
 
 /// Short enough that a gateway soon leaves a coordinator that has lost the ledger.
 const WATCH_FOR: Duration = STALE_AFTER;
@@ -64,7 +64,9 @@ impl Coordinator {
         let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
         let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
         let refusal = self.lasting_refusal(cache.unsafe_setting()).unwrap_or_default();
-        Ok(Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, refusal, ..renewed })
+        let has_hard_disks = space::has_hard_disks(&cache.view().fleet, &liveness);
+        let volume_bytes = cache.volume_bytes();
+        Ok(Renewed { volume_bytes, fill, has_losses, refusal, has_hard_disks, ..renewed })
     }
 
     pub(crate) async fn certify(
@@ -230,6 +232,7 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
         fill: 0.0,
         has_losses: false,
         refusal: None,
+        has_hard_disks: false,
     })
 }
 

@@ -21,11 +21,11 @@ macro_rules! each_call {
         };
         $apply! {
             node: Put, Many<Put>, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, protocol::parity::Summarize, protocol::parity::Compare, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
-                StoreMark, GetMarks, protocol::fence::Fence, protocol::keys::StoreKeys, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
+                StoreMark, GetMarks, protocol::fence::Fence, protocol::keys::StoreKeys, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, protocol::handed_edits::HandOnEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
             node: protocol::read_leases::BeginRenewal, protocol::read_leases::Promise, protocol::read_leases::GrantLease,
                 protocol::read_leases::GetLeasedMarks, protocol::read_leases::TellMember;
             coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, CertifyMany, Lookup, LookupOnStandby,
-                GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, protocol::edits::CopyUnsaved, GetStatus, protocol::processes::Register, protocol::processes::GetTargets, OpenDetour, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce, protocol::clocks::ReportClocks;
+                GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, protocol::edits::CopyUnsaved, protocol::handed_edits::FindRows, GetStatus, protocol::processes::Register, protocol::processes::GetTargets, OpenDetour, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce, protocol::clocks::ReportClocks;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, protocol::upgrade::GetUpgrade, Idempotent<protocol::upgrade::FinishUpgrade>;
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,

@@ -362,6 +362,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         }),
         spell(b'c', protocol::edits::CopyUnsaved { seen: commit_number, after: row }),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
+        spell(b'c', protocol::handed_edits::FindRows { seen: commit_number, rows: vec![row] }),
+        spell(b'n', protocol::handed_edits::HandOnEdits { after: row, from: Place::default() }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),
         spell(
             b'c',

@@ -50,6 +50,7 @@ async function preview() {
       ? `, for which nodes read ${size(plan.rebuild_read_bytes)} and send ${size(plan.rebuild_network_bytes)}` : "")],
     ["Repair rate", `${size(plan.repair_rate)}/s a node`],
     ["Takes at most", time(plan.bound_seconds)],
+    ...plan.fill_at_bound == null ? [] : [["Full by then", `${Math.round(100 * plan.fill_at_bound)}%, with uploads like last week's`]],
     ...plan.read_back_turns > 1 ? [["If much rot is found", time(plan.bound_with_rot_seconds)]] : [],
     ...plan.warning ? [["Warning", plan.warning]] : [],
   ];

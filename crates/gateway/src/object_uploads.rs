@@ -196,7 +196,7 @@ pub async fn put_object(
     // Bytes that pass through get their MD5, whatever their size.
     let mut hasher = if kept.is_some() { None } else { EtagHasher::of(&write.new, 0)? };
     let md5 = hasher.take_if(|it| !it.is_of_parts()).map(|_| BackgroundMd5::start());
-    let mut upload = gateway.client.upload().await?;
+    let mut upload = gateway.client.upload().await?.beside(Some(&write.name));
     while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
         hasher.iter_mut().for_each(|it| it.update(&bytes));
         if let Some(md5) = &md5 {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use protocol::{
-    CommitNumber, Cursor, Extent, LiveSetPage, PageSize, StripeSet, Volume, catalog::Stamp,
-    to_coordinator::View,
+    ClusterVersion, CommitNumber, Cursor, Extent, LiveSetPage, PageSize, StripeSet, Volume,
+    catalog::Stamp, to_coordinator::View,
 };
 use tokio::time::Instant;
 
@@ -155,7 +155,14 @@ impl LedgerCache {
     }
 
     /// What follows a node's cursors. Without a turn, that is only recent changes.
-    pub fn pages_after(&self, cursors: Vec<(Cursor, Volume)>, has_turn: bool) -> Vec<LiveSetPage> {
+    pub fn pages_after(
+        &self,
+        mut cursors: Vec<(Cursor, Volume)>,
+        has_turn: bool,
+    ) -> Vec<LiveSetPage> {
+        if self.view.fleet.version >= ClusterVersion::V13 {
+            cursors.iter_mut().for_each(|(it, _)| *it = it.begun_at(self.commit_number()));
+        }
         self.live_sets.pages(cursors, self.commit_number(), self.page_size(), has_turn)
     }
 

@@ -1,6 +1,6 @@
 //! The ledger's side of the [record of edits](protocol::edits).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
@@ -424,6 +424,25 @@ impl Reader {
         id_or_first(
             self.read_since(since, |db| async { Ok(select.fetch_one(db).await?) }.boxed()).await?,
         )
+    }
+
+    /// Those of these rows that the record has, as of that commit or later.
+    pub async fn edits_among(
+        &self,
+        since: CommitNumber,
+        rows: Vec<RowId>,
+    ) -> Result<BTreeSet<RowId>> {
+        if rows.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let places = Vec::from_iter((1..=rows.len()).map(|it| format!("${it}"))).join(", ");
+        let select =
+            query_scalar(AssertSqlSafe(format!("SELECT id FROM edits WHERE id IN ({places})")));
+        let select = rows.iter().fold(select.persistent(false), |all, it| all.bind(it.0.to_vec()));
+        let _turn = self.turn_in_bulk().await?;
+        let found: Vec<Vec<u8>> =
+            self.read_since(since, |db| async { Ok(select.fetch_all(db).await?) }.boxed()).await?;
+        found.iter().map(|id| decode(id)).collect()
     }
 
     /// An ID before which every row has expired, that of the newest row, and the rows that follow

@@ -31,6 +31,7 @@ const FOR_PEERS: &[u16] = &[
     Recheck::KIND,
     Probe::KIND,
     Echo::KIND,
+    protocol::handed_edits::HandOnEdits::KIND,
 ];
 
 /// A node that hears from no coordinator hears of no retirement. So after dead-after, but within

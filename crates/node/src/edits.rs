@@ -2,7 +2,8 @@
 //! the first volume.
 //!
 //! A gateway gives a row to only some of the holders, and those leave and fail in time. So after a
-//! switch each holder reads its copy back, and fetches what that lacks from the ledger. Until then
+//! switch each holder reads its copy back, and fetches what that lacks from the ledger,
+//! or [another node](crate::handed_edits). Until then
 //! it reports that its slices of that volume lack edits, and the change waits for it (rule 3).
 //!
 //! A full disk may get room only from the change's end. Then its node counts against f instead, and
@@ -66,8 +67,18 @@ fn keeps_the_record(slice: Slice) -> bool {
     slice.volume == Volume(0)
 }
 
-fn bytes_of(page: &RowPage) -> u64 {
-    page.rows.iter().map(|row| row.len() as u64).sum()
+/// The bytes of a copy's rows, and of those that can't be handed on.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub all: u64,
+    pub plain: u64,
+}
+
+impl Size {
+    fn add(&mut self, page: &PageSpan) {
+        self.all += page.bytes();
+        self.plain += if page.is_plain() { page.bytes() } else { 0 };
+    }
 }
 
 /// What was read from the disk, or has been written since.
@@ -80,8 +91,8 @@ struct Copy {
 }
 
 /// The stretches of the ledger's rows that some pages cover.
-#[derive(Default)]
-struct Spans {
+#[derive(Clone, Default)]
+pub struct Spans {
     /// Pages from before the last rebuild lack the rows that it put between theirs.
     rebuilt: CommitNumber,
     /// Each is after its key, up to its value. No two touch.
@@ -89,7 +100,7 @@ struct Spans {
 }
 
 impl Spans {
-    fn add(&mut self, rebuilt: CommitNumber, mut after: RowId, mut through: RowId) {
+    pub fn add(&mut self, rebuilt: CommitNumber, mut after: RowId, mut through: RowId) {
         if rebuilt > self.rebuilt {
             *self = Spans { rebuilt, spans: BTreeMap::new() };
         }
@@ -105,7 +116,13 @@ impl Spans {
         self.spans.insert(after, through);
     }
 
-    fn whole_through(&self) -> RowId {
+    /// Whether the page is of the same rebuild, and covers anything more.
+    pub fn would_gain_by(&self, page: &RowPage) -> bool {
+        let before = self.spans.range(..=page.after).next_back();
+        page.rebuilt == self.rebuilt && before.is_none_or(|(_, &end)| end < page.through)
+    }
+
+    pub fn whole_through(&self) -> RowId {
         self.spans.get(&RowId::default()).copied().unwrap_or_default()
     }
 }
@@ -156,7 +173,7 @@ impl Node {
         if !is_holder && copy.files.len() <= 2 {
             return Ok(());
         }
-        let mut goal = RowId::MAX;
+        let (mut goal, mut givers) = (RowId::MAX, None);
         loop {
             let after = if is_holder { copy.spans.whole_through() } else { RowId::MAX };
             let seen = self.state.lock().commit_number;
@@ -179,7 +196,8 @@ impl Node {
             if self.state.lock().handover.is_done {
                 self.removals.lock().note(&page, seen);
             }
-            let added = self.add_edits(page).await?;
+            let is_handed_on = page.has_signed_bounds() && !self.state.lock().handover.is_done;
+            let added = self.add_pages(vec![page]).await?;
             if let Err(store::Error::Full) = added {
                 self.excuse_from_handover(switches).await?;
             }
@@ -187,6 +205,13 @@ impl Node {
             copy.spans.add(rebuilt, after, through);
             if copy.spans.whole_through() >= goal {
                 break;
+            }
+            if is_handed_on {
+                let givers = match &mut givers {
+                    Some(givers) => givers,
+                    None => givers.insert(self.givers_of_edits().await?),
+                };
+                self.take_edits_from(givers, &mut copy.spans).await;
             }
             // A thousand nodes may be asking for a month's rows.
             sleep(FETCH_EVERY / 10).await;
@@ -219,12 +244,12 @@ impl Node {
     async fn read_copy(&self, switches: u64) -> Result<Copy, RpcError> {
         let (spans, files) = Default::default();
         let mut copy = Copy { read: Instant::now(), switches, spans, files };
-        let (mut from, mut bytes) = (Some(Place::default()), 0);
+        let (mut from, mut bytes) = (Some(Place::default()), Size::default());
         while let Some(place) = from {
             let store = self.store.clone();
             let listed = self.run_read_back(Work::Record, move || store.list_spans(place)).await?;
             let (pages, next) = self.note_listed(listed)?;
-            bytes += pages.iter().map(PageSpan::bytes).sum::<u64>();
+            pages.iter().for_each(|it| bytes.add(it));
             for PageSpan { rebuilt, after, through, .. } in pages {
                 copy.spans.add(rebuilt, after, through);
                 let last = copy.files.entry(place.file).or_default();
@@ -236,7 +261,7 @@ impl Node {
         Ok(copy)
     }
 
-    fn note_listed<T>(&self, listed: Result<T, store::Error>) -> Result<T, RpcError> {
+    pub(crate) fn note_listed<T>(&self, listed: Result<T, store::Error>) -> Result<T, RpcError> {
         self.disk.note_record(&listed);
         listed.map_err(RpcError::unavailable)
     }
@@ -248,23 +273,23 @@ impl Node {
         seal: Option<Seal>,
         page: Option<RowPage>,
     ) -> Result<(), RpcError> {
-        let (store, bytes) = (self.store.clone(), page.as_ref().map_or(0, bytes_of));
+        let (store, span) = (self.store.clone(), page.as_ref().map(PageSpan::from));
         let record = move || store.record_mark_and_edits(seen, seal, page);
         let stored = unblock_brief(&self.mark_writes, record).await?;
         self.disk.note_record(&stored);
         stored.map_err(RpcError::unavailable)?;
-        self.state.lock().edits_bytes += bytes;
+        span.iter().for_each(|it| self.state.lock().edits_bytes.add(it));
         Ok(())
     }
 
-    pub(crate) async fn add_edits(
+    pub(crate) async fn add_pages(
         &self,
-        page: RowPage,
+        pages: Vec<RowPage>,
     ) -> Result<Result<(), store::Error>, RpcError> {
-        let (store, bytes) = (self.store.clone(), bytes_of(&page));
-        let added = unblock(move || store.add_edits(page)).await?;
+        let (store, spans) = (self.store.clone(), Vec::from_iter(pages.iter().map(PageSpan::from)));
+        let added = unblock(move || store.add_pages(&pages)).await?;
         self.disk.note_record(&added);
-        Ok(added.inspect(|()| self.state.lock().edits_bytes += bytes))
+        Ok(added.inspect(|()| spans.iter().for_each(|it| self.state.lock().edits_bytes.add(it))))
     }
 
     pub(crate) async fn list_edits(

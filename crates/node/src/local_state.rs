@@ -79,7 +79,7 @@ pub struct LocalState {
     pub keys: crate::keys::KeyHandover,
     pub unsaved_rows: crate::unsaved_rows::UnsavedRows,
     /// For [`Vitals::edits_bytes`](protocol::to_coordinator::Vitals::edits_bytes).
-    pub edits_bytes: u64,
+    pub edits_bytes: crate::edits::Size,
     pub revocations: Revocations,
     /// For [`Condition::failed_in`](protocol::fleet::Condition::failed_in).
     pub failed_in: Option<Epoch>,
@@ -367,15 +367,20 @@ impl LocalState {
     }
 
     /// One stripe of each of the first extents that have lost any, and how many stripes are lost.
-    /// An extent is of one upload, so one large blob hides few others.
+    /// So one large blob hides few others. The rest follow, since small blobs may share an extent.
     pub fn lost(&self, most: usize) -> (Vec<StripeId>, u64) {
-        let (mut some, mut count) = (vec![], 0);
+        let (mut some, mut rest, mut count) = (vec![], vec![], 0);
         for (&volume, followed) in &self.volumes {
             let lost = followed.gaps().map(|gaps| gaps.lost()).unwrap_or_default();
             let firsts = lost.extents().filter_map(|(it, _)| lost.within(it..=it).min());
             some.extend(firsts.take(most - some.len()).map(|number| StripeId { volume, number }));
+            rest.extend(
+                lost.iter().take(most - rest.len()).map(|number| StripeId { volume, number }),
+            );
             count += lost.len();
         }
+        rest.retain(|id| !some.contains(id));
+        some.extend(rest.into_iter().take(most - some.len()));
         (some, count)
     }
 }

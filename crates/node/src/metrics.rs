@@ -23,6 +23,7 @@ pub struct Counts {
     scrubbed: Mutex<Instant>,
     whole_stripe_decodes: AtomicU64,
     survivor_decodes: AtomicU64,
+    pub handed_pages: AtomicU64,
     /// The latest epoch, and the bytes that had been copied and rebuilt before it.
     healed_before: Mutex<(Epoch, [u64; 2])>,
 }
@@ -34,6 +35,7 @@ impl Default for Counts {
             scrubbed: Mutex::new(Instant::now()),
             whole_stripe_decodes: AtomicU64::default(),
             survivor_decodes: AtomicU64::default(),
+            handed_pages: AtomicU64::default(),
             healed_before: Mutex::default(),
         }
     }
@@ -88,6 +90,7 @@ impl Node {
             file_system: self.gc.file_system,
             disk_rate: self.store.background_rate(),
             seek_rate: self.store.background_seek_rate(),
+            has_hard_disk: self.store.kind() == store::DiskKind::Hdd,
             forgotten_stripes: state.forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),
             lost: state.some_lost(),
@@ -96,7 +99,8 @@ impl Node {
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
             unread: state.unread.slivers(),
-            edits_bytes: state.edits_bytes,
+            edits_bytes: state.edits_bytes.all,
+            plain_edits_bytes: state.edits_bytes.plain,
             slow_peers: self.healing.slow_peers().take(Vitals::MOST_SLOW_PEERS).collect(),
         }
     }
@@ -111,6 +115,8 @@ impl Node {
         });
         sink.by_purpose("sliver_written_bytes", "Slivers newly stored", |p| stats.written_bytes(p));
         sink.counter("disk_syncs", "Of files and of the data directory", self.store.syncs());
+        let help = "Pages of the record of edits that it has taken from other nodes";
+        sink.counter("edit_pages_copied", help, self.edit_pages_copied());
         sink.gauge("stored_bytes", "Slivers on this node", stats.stored_bytes as f64);
         sink.gauge("capacity_bytes", "What this node may store", self.profile.capacity as f64);
         if let Some(space) = self.gc.space() {

@@ -89,7 +89,7 @@ impl Node {
             let copied = self.coordinators.call(&CopyUnsaved { seen, after }).await?;
             let Some(page) = copied.page else { break };
             let through = page.through;
-            if self.add_edits(page).await?.is_err() {
+            if self.add_pages(vec![page]).await?.is_err() {
                 break;
             }
             self.state.lock().unsaved_rows.through = through;

@@ -458,6 +458,9 @@ pub struct RowPage {
     /// From version 13.
     #[serde(default)]
     pub(crate) encryption: Option<Encryption>,
+    /// Likewise. The signature also covers the first three fields.
+    #[serde(default)]
+    signs_bounds: bool,
 }
 
 impl RowPage {
@@ -487,16 +490,40 @@ impl RowPage {
             let (all, how) = encrypted_rows::encrypt(rows, data_key);
             (rows, encryption) = (vec![all], Some(how));
         }
-        let key = notary.public_key();
-        let signature = notary.signature(&message(cluster, &rows, encryption.as_ref()));
-        let newest_stored = None;
-        Some(RowPage { rebuilt, after, through, rows, key, signature, newest_stored, encryption })
+        let (key, signs_bounds) = (notary.public_key(), data_key.is_some());
+        let (signature, newest_stored) = (vec![], None);
+        let page = RowPage {
+            rebuilt,
+            after,
+            through,
+            rows,
+            key,
+            signature,
+            newest_stored,
+            encryption,
+            signs_bounds,
+        };
+        Some(RowPage { signature: notary.signature(&page.message(cluster)), ..page })
     }
 
     /// Whether its rows are the cluster's own.
     pub fn is_signed(&self, cluster: ClusterId, trusted: &[PublicKey]) -> bool {
-        let message = message(cluster, &self.rows, self.encryption.as_ref());
-        trusted.contains(&self.key) && self.key.has_signed(&message, &self.signature)
+        trusted.contains(&self.key) && self.key.has_signed(&self.message(cluster), &self.signature)
+    }
+
+    /// Only such a page is [handed on](crate::handed_edits).
+    pub fn has_signed_bounds(&self) -> bool {
+        self.signs_bounds
+    }
+
+    fn message(&self, cluster: ClusterId) -> Vec<u8> {
+        let mut message = message(cluster, &self.rows, self.encryption.as_ref());
+        if self.signs_bounds {
+            message.extend(
+                [&self.rebuilt.0.to_le_bytes()[..], &self.after.0, &self.through.0].concat(),
+            );
+        }
+        message
     }
 
     /// Each is a [`Row`]. The page is not at fault for a missing key, if it [is signed](RowPage::is_signed).

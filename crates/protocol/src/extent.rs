@@ -10,8 +10,8 @@ use utoipa::ToSchema;
 
 use crate::bits::Bits;
 
-/// Stripes of one upload that lie in one volume, in one arrangement of shards. Extents are numbered
-/// densely within their volume, and no number is used twice.
+/// Stripes of one upload, or of one folder's, that lie in one volume, in one arrangement of shards.
+/// Extents are numbered densely within their volume, and no number is used twice.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

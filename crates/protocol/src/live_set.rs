@@ -59,6 +59,19 @@ pub enum Cursor {
     Whole(CommitNumber),
     /// The leases whose last change comes before that of this commit number to this block.
     Before(CommitNumber, u32),
+    /// The same, for a node that had nothing at commit `began`. It needn't hear of the leases that had
+    /// closed and been emptied by then, and which pile up over the years. From version 13.
+    First { began: CommitNumber, before: (CommitNumber, u32) },
+}
+
+impl Cursor {
+    /// What a coordinator takes it for, whose sets are as of this commit.
+    pub fn begun_at(self, now: CommitNumber) -> Cursor {
+        match self == Cursor::default() {
+            true => Cursor::First { began: now, before: (CommitNumber(0), 0) },
+            false => self,
+        }
+    }
 }
 
 impl Default for Cursor {
@@ -121,8 +134,9 @@ impl LiveSetPage {
 pub struct LiveSet {
     cursor: Cursor,
     live: StripeSet,
-    /// The blocks whose extents have all closed.
+    /// The blocks whose extents have all closed: these, and all up to that one which are not open.
     closed: BTreeSet<u32>,
+    closed_through: Option<u32>,
     /// The other blocks that have been leased, each with how many of its extents have.
     open: BTreeMap<u32, u32>,
     /// Stripes that it has seen dropped, for as long as their extents are open.
@@ -180,6 +194,11 @@ impl LiveSet {
             }
         }
         self.cursor = page.next;
+        if let Cursor::Whole(_) = self.cursor {
+            // Blocks are leased in order, so those that a recovered ledger has skipped never will be.
+            self.closed_through = self.last_closed();
+            self.closed.clear();
+        }
         self.dropped -= &self.garbage(&self.dropped);
         applied
     }
@@ -200,15 +219,17 @@ impl LiveSet {
         let block = block_of(extent);
         match self.open.get(&block) {
             Some(&closed) => extent.0 < extents_of(block).start.0 + u64::from(closed),
-            // Blocks are leased in order, so those that a recovered ledger has skipped never will be.
-            None if matches!(self.cursor, Cursor::Whole(_)) => Some(&block) <= self.closed.last(),
-            None => self.closed.contains(&block),
+            None => Some(block) <= self.closed_through || self.closed.contains(&block),
         }
+    }
+
+    fn last_closed(&self) -> Option<u32> {
+        self.closed_through.max(self.closed.last().copied())
     }
 
     pub fn baseline(&self) -> Baseline {
         let open = self.open.keys().map(|&block| (block, self.live.within(extents_of(block))));
-        Baseline { last_closed: self.closed.last().copied(), open: open.collect() }
+        Baseline { last_closed: self.last_closed(), open: open.collect() }
     }
 }
 

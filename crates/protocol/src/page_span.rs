@@ -31,6 +31,11 @@ impl PageSpan {
     pub fn bytes(&self) -> u64 {
         self.rows.iter().map(|it| it.0 as u64).sum()
     }
+
+    /// Whether it is a long page of version 12. An encrypted one has its rows as one.
+    pub fn is_plain(&self) -> bool {
+        self.rows.len() > 1
+    }
 }
 
 impl From<&RowPage> for PageSpan {

@@ -253,6 +253,10 @@ pub struct Forecast {
     /// the scrub. Editors' uploads and reads come on top.
     pub yearly_read_bytes: u64,
     pub yearly_written_bytes: u64,
+    /// How full the fleet gets, from 0 to 1, if the change takes its bound and uploads go on as in the
+    /// last week.
+    #[serde(default)]
+    pub fill_at_bound: Option<f64>,
 }
 
 /// How much the nodes have of one blob.

@@ -216,6 +216,11 @@ pub struct Vitals {
     /// A few of the peers that its repair has lately found much slower than the rest.
     #[serde(default)]
     pub slow_peers: Vec<NodeId>,
+    #[serde(default)]
+    pub has_hard_disk: bool,
+    /// Those of `edits_bytes` that a successor has to fetch from the ledger.
+    #[serde(default)]
+    pub plain_edits_bytes: u64,
 }
 
 impl Vitals {
@@ -426,6 +431,9 @@ pub struct Renewed {
     /// Why the coordinator would confirm no upload, so that none need be sent in vain.
     #[serde(default)]
     pub refusal: Option<String>,
+    /// Most nodes have one, so small blobs should share extents.
+    #[serde(default)]
+    pub has_hard_disks: bool,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

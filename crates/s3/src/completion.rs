@@ -116,7 +116,7 @@ impl Archive {
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
         let delay = self.delay_early_answer(&name, &upload);
         let id = early.if_slower_than(delay, self.client.identify(target.id, &parts)).await?;
-        let staged = self.client.assemble(target.id, &parts, id).await?;
+        let staged = self.client.assemble_named(target.id, Some(&name), &parts, id).await?;
         let has_copy = parts.iter().any(|part| part.is_copy);
         let object = Object {
             blob: staged.id,

@@ -58,7 +58,7 @@ impl Archive {
                 started => started?,
             };
 
-        let mut upload = self.client.upload().await?;
+        let mut upload = self.client.upload().await?.beside(Some(&name));
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
             upload.write(bytes).await?;
         }

@@ -202,6 +202,7 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
         ("Reads back", describe_reading_back(forecast)),
         ("A disk's year", describe_year(forecast)),
         ("Takes at most", time(forecast.bound_seconds)),
+        ("Full by then", forecast.fill_at_bound.map_or("not known".into(), describe_fill)),
     ];
     let table = output::table(&facts.map(|(label, fact)| [label.into(), fact]));
     table
@@ -219,6 +220,10 @@ fn describe_reading_back(forecast: &Forecast) -> String {
             time(forecast.bound_with_rot_seconds)
         ),
     }
+}
+
+fn describe_fill(fill: f64) -> String {
+    format!("{:.0}%, with uploads like last week's", 100.0 * fill)
 }
 
 fn describe_year(forecast: &Forecast) -> String {

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use protocol::Purpose;
 
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
 /// Hundreds of files grow side by side, a piece at a time. Each takes its space in steps of about a
 /// tenth of its size, up to this, so that it can be read with few seeks.
 const MOST_ALLOCATED_AT_ONCE: u64 = 8 << 20;
+
+/// The disk is started on this much of a long append, which keeps it busy while the rest is copied.
+const HEAD_START: u64 = 3 << 20;
 
 /// Writes that are durable, and count once they are committed.
 pub struct Appended(Vec<(Arc<dyn File>, Append)>);
@@ -87,7 +91,7 @@ fn write(shared: &Shared, writes: &[(Arc<dyn File>, Append)]) -> io::Result<()> 
             let step = if end - *start >= step { BLOCK } else { step };
             handle.advise(*start..end.next_multiple_of(step), Advice::WillWrite);
         }
-        handle.write(*start, &Vec::from_iter(parts.iter().map(|part| &part[..])))?;
+        write_parts(&**handle, *start, parts)?;
         if writes.len() > 1 {
             handle.advise(*start..end, Advice::WontRead);
         }
@@ -97,4 +101,20 @@ fn write(shared: &Shared, writes: &[(Arc<dyn File>, Append)]) -> io::Result<()> 
         handle.advise(*start..handle.size()?, Advice::WontRead);
     }
     shared.data_dir.disk.sync_names()
+}
+
+fn write_parts(file: &dyn File, start: u64, parts: &[Bytes]) -> io::Result<()> {
+    let parts = Vec::from_iter(parts.iter().map(|part| &part[..]));
+    let ends = Vec::from_iter(parts.iter().scan(start, |end, part| {
+        *end += part.len() as u64;
+        Some(*end)
+    }));
+    if ends.last() < Some(&(start + 2 * HEAD_START)) {
+        return file.write(start, &parts);
+    }
+    let last = ends.partition_point(|&end| end < start + HEAD_START);
+    file.write(start, &parts[..=last])?;
+    // Up to a page's end, since one that is written twice costs a seek.
+    file.advise(start..ends[last] >> 20 << 20, Advice::WontRead);
+    file.write(ends[last], &parts[last + 1..])
 }

@@ -375,7 +375,7 @@ fn doubted_in(
         return Ok(&file.held - &file.doubted);
     }
     let last_append = match depth {
-        Depth::LastAppend => file.len.saturating_sub(2 * shared.limits.step_bytes as u64),
+        Depth::LastAppend => file.end_of_pieces().saturating_sub(shared.limits.torn_bytes() as u64),
         Depth::Slivers => 0,
         Depth::Memtable | Depth::File | Depth::Trailer => u64::MAX,
     };

@@ -300,16 +300,17 @@ impl DataDir {
         cache: Cache,
         purpose: Purpose,
     ) -> io::Result<Bytes> {
-        let _run = self.gate.scheduler.begin_run(purpose);
-        let (mut bytes, mut start) =
-            (Vec::with_capacity((range.end - range.start) as usize), range.start);
-        // Unless a part has come short.
-        while start < range.end && start == range.start + bytes.len() as u64 {
+        let run = self.gate.scheduler.begin_run(purpose);
+        let (mut parts, mut start) = (vec![], range.start);
+        while start < range.end {
             let end = range.end.min((start + most) / BLOCK * BLOCK);
-            bytes.extend_from_slice(&self.read_unconfirmed(name, start..end, cache, purpose)?);
-            start = end;
+            let part = self.read_unconfirmed(name, start..end, cache, purpose)?;
+            start = if start + part.len() as u64 == end { end } else { range.end };
+            parts.push(part);
         }
-        Ok(bytes.into())
+        // The disk goes on to the next run while these are joined.
+        drop(run);
+        Ok(parts.concat().into())
     }
 
     fn read_once(

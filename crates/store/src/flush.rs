@@ -22,7 +22,7 @@ struct Gathered {
     first: u32,
     last: u32,
     bytes: u64,
-    /// It has its blob's last stripe, or its slivers stay in the log.
+    /// Nothing more is expected, or its slivers stay in the log.
     is_complete: bool,
 }
 
@@ -47,7 +47,9 @@ impl Flush {
             let logged = item.entry.record().map_or(segment, |record| record.segment.number);
             (it.first, it.last) = (it.first.min(logged), it.last.max(logged));
             it.bytes += item.bytes_in_memory();
-            it.is_complete |= item.bytes.is_none() || item.entry.stripe.manifest_len > 0;
+            it.is_complete |= item.bytes.is_none()
+                || item.entry.stripe.ends_long_blob()
+                || usize::from(item.number().place()) + 1 == Extent::PLACES;
         }
         Flush(due(extents, segment, limits).into())
     }

@@ -19,7 +19,8 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// How much of the newest log stays in the page cache. Nothing else that is written does.
     pub cached_bytes: u64,
-    /// The most repair, flushing or compaction that an upload waits behind.
+    /// The most repair, flushing or compaction that an upload waits behind. A copy's run may be
+    /// nearly twice that.
     pub step_bytes: usize,
     /// The same for removals: in stripes, and in partitions, each of which is a seek.
     pub step_stripes: usize,
@@ -110,6 +111,12 @@ impl Limits {
     /// checkpoints in the same second, and no quorum could go round that (`journal/a-fault-at-the-peak.md`).
     pub(crate) fn staggered(self) -> Limits {
         Limits { tail_records: self.tail_records * rand::random_range(75..=125) / 100, ..self }
+    }
+
+    /// After a lost index, this much of each file's last pieces is checked for tearing. So no append
+    /// may have more.
+    pub(crate) fn torn_bytes(self) -> usize {
+        2 * self.step_bytes
     }
 
     /// A hard disk's log doesn't shrink when blobs are deleted, and counts in `fill`. So it gets at

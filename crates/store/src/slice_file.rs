@@ -148,6 +148,11 @@ impl SliceFile {
         (self.generation, self.len)
     }
 
+    /// Before its table, if that came last. With many small blobs a table has megabytes.
+    pub fn end_of_pieces(&self) -> u64 {
+        if self.table.end == self.len { self.table.start } else { self.len }
+    }
+
     /// The space that compacting it, or punching it, would give back.
     pub fn garbage(&self) -> u64 {
         self.dead.saturating_sub(self.punched)

@@ -82,6 +82,10 @@ impl Store {
         Ok(Usage { stored, set_aside: self.set_aside_bytes(), available, freeing, removed })
     }
 
+    pub fn file_count(&self) -> usize {
+        self.index().files().count()
+    }
+
     /// Blocks, to ask about every file.
     pub fn overhead(&self) -> io::Result<Overhead> {
         let shared = &self.0.shared;

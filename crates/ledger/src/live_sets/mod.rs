@@ -10,6 +10,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use protocol::{
     CommitNumber, Cursor, Extent, Lease, LeaseCounts, LeaseUpdate, LiveSetPage, PageSize, StripeId,
     StripeSet, Volume,
@@ -39,13 +40,23 @@ pub struct LiveSets(BTreeMap<Volume, CachedVolume>);
 #[derive(Default)]
 struct CachedVolume {
     leases: BTreeMap<u32, CachedLease>,
+    /// The order in which they last changed. Those that have closed and have no stripe are kept apart.
     by_commit: BTreeSet<(CommitNumber, u32)>,
+    emptied: BTreeSet<(CommitNumber, u32)>,
     recent: RecentChanges,
     bytes: u64,
     stripes: u64,
 }
 
 impl CachedLease {
+    fn is_closed(&self) -> bool {
+        self.counts.closed == Lease::EXTENTS
+    }
+
+    fn is_emptied(&self) -> bool {
+        self.is_closed() && self.counts.live == 0
+    }
+
     fn whole(&self, block: u32) -> LeaseUpdate {
         let live = Bytes::copy_from_slice(&self.live);
         LeaseUpdate { block, extents: 0..Lease::EXTENTS, live, counts: self.counts }
@@ -125,6 +136,10 @@ impl LiveSets {
         cursors.sort_by_key(|(cursor, _)| !matches!(cursor, Cursor::Whole(_)));
         let (mut room, unleased) = (size.bytes(), CachedVolume::default());
         let page = |(cursor, volume)| {
+            // It could give a lease as it was before it was emptied, and nobody would take that back.
+            if matches!(cursor, Cursor::First { began, .. } if began > now) {
+                return None;
+            }
             let cached = self.0.get(&volume).unwrap_or(&unleased);
             let (updates, rest) = cached.after(cursor, room, has_turn)?;
             room = room.saturating_sub(updates.iter().map(size_of).sum());
@@ -156,15 +171,16 @@ impl CachedVolume {
     }
 
     fn insert(&mut self, block: u32, row: CachedLease) {
-        let position = (row.commit_number, block);
+        let (position, is_emptied) = ((row.commit_number, block), row.is_emptied());
         self.bytes += row.bytes;
         self.stripes += u64::from(row.counts.live);
         if let Some(old) = self.leases.insert(block, row) {
             self.by_commit.remove(&(old.commit_number, block));
+            self.emptied.remove(&(old.commit_number, block));
             self.bytes -= old.bytes;
             self.stripes -= u64::from(old.counts.live);
         }
-        self.by_commit.insert(position);
+        if is_emptied { &mut self.emptied } else { &mut self.by_commit }.insert(position);
     }
 
     /// The next updates, and where the rest begin if there are more. They may overrun `room` by
@@ -175,11 +191,14 @@ impl CachedVolume {
         mut room: usize,
         has_turn: bool,
     ) -> Option<(Vec<LeaseUpdate>, Option<Cursor>)> {
-        let first = match cursor {
-            Cursor::Whole(known) => (CommitNumber(known.0.saturating_add(1)), 0),
-            Cursor::Before(commit_number, block) => (commit_number, block),
+        let after = |it: CommitNumber| (CommitNumber(it.0.saturating_add(1)), 0);
+        let (first, began) = match cursor {
+            Cursor::Whole(known) => (after(known), None),
+            Cursor::Before(commit_number, block) => ((commit_number, block), None),
+            Cursor::First { began, before } => (before, Some(began)),
         };
-        let mut changed = self.by_commit.range(first..).peekable();
+        let emptied = self.emptied.range(began.map_or(first, |it| first.max(after(it)))..);
+        let mut changed = self.by_commit.range(first..).merge(emptied).peekable();
         if changed.peek().is_some() {
             if room == 0 {
                 return None;
@@ -199,8 +218,15 @@ impl CachedVolume {
             room = room.saturating_sub(size_of(&update));
             updates.push(update);
         }
-        let rest =
-            changed.next().map(|&(commit_number, block)| Cursor::Before(commit_number, block));
+        let rest = changed.next().map(|&before @ (commit_number, block)| match began {
+            Some(began) => Cursor::First { began, before },
+            None => Cursor::Before(commit_number, block),
+        });
+        if began.is_some() && rest.is_none() {
+            // By the last that has closed, the node knows that all which it has not heard of have.
+            let last = self.leases.iter().rfind(|(_, row)| row.is_closed());
+            updates.extend(last.filter(|(_, it)| it.is_emptied()).map(|(&at, it)| it.whole(at)));
+        }
         Some((updates, rest))
     }
 }

@@ -69,7 +69,9 @@ impl Coordinator {
     }
 
     fn page(&self, cursor: Cursor, size: PageSize, has_turn: bool) -> Option<LiveSetPage> {
-        self.sets.pages(vec![(cursor, VOLUME)], self.known, size, has_turn).pop()
+        self.sets
+            .pages(vec![(cursor.begun_at(self.known), VOLUME)], self.known, size, has_turn)
+            .pop()
     }
 }
 
@@ -184,22 +186,40 @@ fn the_extents_are_estimated_by_leases_of_every_age() {
     assert_eq!(sets.extents_of(VOLUME), 1600);
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    #[test]
-    fn a_node_that_starts_loads_no_row_for_each_lease_that_has_been_emptied() {
-        let (mut coordinator, size) = (Coordinator::default(), PageSize::default());
-        for block in 0..1000 {
-            let (lease, known) = (Lease { volume: VOLUME, block }, coordinator.known.next());
-            let counts = LeaseCounts { live: 0, dropped: 1, closed: Lease::EXTENTS };
-            let row = CachedLease { counts, ..LeaseRow::empty(lease, None, known).cached() };
-            coordinator.sets.change(lease, row, size);
-            coordinator.known = known;
-        }
-        let rows = coordinator.page(Cursor::default(), size, true).unwrap().updates.len();
-        expect_failure("D12", "empty rows", || assert!(rows < 100, "it loads {rows} empty rows"));
+#[test]
+fn a_node_that_starts_loads_no_row_for_each_lease_that_has_been_emptied() {
+    let (mut coordinator, size) = (Coordinator::default(), PageSize::default());
+    for block in 0..1000 {
+        let (lease, known) = (Lease { volume: VOLUME, block }, coordinator.known.next());
+        let counts = LeaseCounts { live: 0, dropped: 1, closed: Lease::EXTENTS };
+        let row = CachedLease { counts, ..LeaseRow::empty(lease, None, known).cached() };
+        coordinator.sets.change(lease, row, size);
+        coordinator.known = known;
     }
+    let (page, mut node) =
+        (coordinator.page(Cursor::default(), size, true).unwrap(), LiveSet::default());
+    assert!(page.updates.len() < 100, "it loads {} empty rows", page.updates.len());
+    node.apply(page.decode().unwrap());
+    let first_of = |block| Lease { volume: VOLUME, block }.extent(0).stripe(0);
+    let held = [0, 500, 999, 1000].map(first_of);
+    assert_eq!(node.garbage(&held.into()), held[..3].iter().copied().collect());
+}
+
+#[test]
+fn a_lease_that_is_emptied_during_a_first_load_is_taken_back_and_no_laggard_gives_an_older_one() {
+    let (laggard, mut coordinator, size) = (with_full_leases(3), with_full_leases(3), PageSize(1));
+    let empty = |coordinator: &mut Coordinator, block| {
+        coordinator.known = coordinator.known.next();
+        let (lease, row) = full(block, coordinator.known.0, Lease::EXTENTS);
+        coordinator.sets.change(lease, row, size);
+    };
+    let mut node = LiveSet::default();
+    empty(&mut coordinator, 1);
+    node.apply(coordinator.page(node.cursor(), size, true).unwrap().decode().unwrap());
+    assert_eq!((node.live().len(), laggard.page(node.cursor(), size, true)), (1024, None));
+    empty(&mut coordinator, 0);
+    while !matches!(node.cursor(), Cursor::Whole(_)) {
+        node.apply(coordinator.page(node.cursor(), size, true).unwrap().decode().unwrap());
+    }
+    assert_eq!((node.live().len(), node.live().min()), (1024, Some(Extent(2048).stripe(0))));
 }

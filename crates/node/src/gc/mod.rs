@@ -52,6 +52,9 @@ const ROOMY_BYTES: u64 = 16 << 30;
 /// The store's overhead takes a question about every file, so that gets one part in this many of the time.
 const OVERHEAD_SHARE: u32 = 200;
 
+/// That may ask about so many, however long it takes.
+const FILES_A_MINUTE: u32 = 10_000;
+
 /// A scan looks at all that the store holds, so a full disk is scanned only about once a minute.
 const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
 
@@ -134,10 +137,10 @@ impl GarbageCollector {
             loop {
                 let began = Instant::now();
                 self.measure_overhead(&listing).await;
-                sleep_roughly(
-                    (began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, 60 * IDLE_PAUSE),
-                )
-                .await;
+                // After years of deletions a disk has so many files that each pass takes seconds.
+                let files = self.store.file_count() as u32;
+                let longest = 60 * IDLE_PAUSE * (files / FILES_A_MINUTE).max(1);
+                sleep_roughly((began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, longest)).await;
             }
         };
         futures::future::join(usage, overhead).await;

@@ -25,7 +25,7 @@ const PIPELINE: usize = 4;
 const LEAST_BYTES: usize = 128 << 10;
 
 /// A hard disk copies a *run* at a time: this much of one slice, which lies in one file at both ends.
-/// Four fit in the memory for batches, and each is two steps of the store's writer.
+/// Four fit in the memory for batches, and each is one step of the store's writer.
 const RUN_BYTES: usize = 15 << 20;
 
 impl Pass<'_> {

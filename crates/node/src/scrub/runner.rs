@@ -183,7 +183,9 @@ impl Runner<'_> {
         let live_set = state.volumes.get(&slices[0].volume).ok_or_else(released)?.live_set();
         match live_set.cursor() {
             Cursor::Whole(commit_number) => Ok((commit_number, live_set.live().clone())),
-            Cursor::Before(..) => Err(RpcError::unavailable("the live set is still loading")),
+            Cursor::Before(..) | Cursor::First { .. } => {
+                Err(RpcError::unavailable("the live set is still loading"))
+            }
         }
     }
 

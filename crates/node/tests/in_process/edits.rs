@@ -16,9 +16,9 @@ use protocol::{
     encoding,
     fleet::Fault,
     keys::{DataKeys, Keyring, Unwrapper},
-    to_coordinator::PlanEpoch,
+    to_coordinator::{PlanEpoch, Retire},
 };
-use store::{Limits, Store, memory::MemoryDisk};
+use store::{Disk, Limits, Store, memory::MemoryDisk};
 use tempfile::TempDir;
 use tokio::{
     task::spawn_blocking,
@@ -191,4 +191,41 @@ async fn a_change_finishes_though_full_disks_have_no_room_for_the_record_and_the
     fleet.nodes.iter().for_each(|node| node.disk.state().room = usize::MAX);
     await_status(client, |status| status.margin_shards == 1).await;
     assert_saved(&Vec::from_iter(fleet.nodes.iter().map(|it| it.store.clone())), &keys).await;
+}
+
+/// Gives how many pages the successor of the first node has taken from other nodes, once it has every row.
+async fn hand_on(harm: impl FnOnce(&mut InMemory)) -> u64 {
+    let mut fleet = InMemory::form(settings(Duration::from_secs(3600)), Limits::FLASH).await;
+    let client = fleet.client.clone();
+    client.edit(CreateBucket(bucket())).await.unwrap();
+    let keys = leave_a_backlog(&client).await;
+    client.edit(delete(&["last".into()])).await.unwrap();
+    // Each holder then has the whole record.
+    change(&client).await;
+    fleet.start(4, MemoryDisk::new(4)).await;
+    client.command(Retire { names: vec!["node-0".into()], undo: false }).await.unwrap();
+    harm(&mut fleet);
+    change(&client).await;
+    let store = fleet.nodes[4].store.clone();
+    let data_keys = DataKeys::of(&store.keys(), &Unwrapper::new(&SECRET.into()));
+    let copy = spawn_blocking(move || edited(&store, &data_keys)).await.unwrap();
+    assert!(keys.iter().all(|it| copy.contains(it)), "it has {} of them", copy.len());
+    fleet.nodes[4].node.upgrade().unwrap().edit_pages_copied()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_successor_gets_the_record_from_another_node_even_if_its_predecessor_has_crashed() {
+    assert!(hand_on(|_| ()).await > 0);
+    assert!(hand_on(|fleet| drop(fleet.stop(0))).await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_the_predecessor_lacks_of_the_record_comes_from_the_ledger() {
+    hand_on(|fleet| {
+        let disk = &fleet.nodes[0].disk;
+        let file = disk.open("edits-1", false).unwrap();
+        let size = file.size().unwrap();
+        file.write(size / 3, &[&vec![7; size as usize / 3]]).unwrap();
+    })
+    .await;
 }

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Contents, Fleet, Turns, Usage};
-use crate::{NodeId, Scheme, Slice, Volume};
+use crate::{ClusterVersion, NodeId, Scheme, Slice, Volume};
 
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
@@ -19,6 +19,10 @@ const SHARE_OF_EPOCH: f64 = 0.75;
 /// However small a blob is, rebuilding it takes calls of its own. `journal/bugs/change-5b.md` has
 /// the measurements.
 const TIME_PER_BLOB: Duration = Duration::from_millis(3);
+
+/// The same for a blob whose extent it shares with an earlier one, and with that most of its calls.
+/// `journal/shared-extents.md` has the measurements.
+const TIME_PER_NEIGHBOUR: Duration = Duration::from_micros(1500);
 
 /// However small a sliver is, it has an entry of its own, and repair reads one thing at a time. This is
 /// for each of a blob's slivers on a node beyond the first. `journal/bugs/grid-1.md` has the measurements.
@@ -113,9 +117,16 @@ impl Pace {
     /// For the node whose blobs and slivers take the longest, whatever their size.
     pub(super) fn time_for_blobs(usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
         let mut of_node = BTreeMap::<NodeId, Duration>::new();
+        let [extents, blobs] = [&usage.extents, &usage.blobs].map(|it| it.iter().sum::<u64>());
+        let per_blob = match (1..blobs).contains(&extents) {
+            true => {
+                let of_first = TIME_PER_BLOB - TIME_PER_NEIGHBOUR;
+                TIME_PER_NEIGHBOUR + of_first.mul_f64(extents as f64 / blobs as f64)
+            }
+            false => TIME_PER_BLOB,
+        };
         for (holders, &blobs) in planned.iter().zip(&usage.blobs) {
-            let [first, further] =
-                [TIME_PER_BLOB, TIME_PER_SLIVER].map(|it| it.mul_f64(blobs as f64));
+            let [first, further] = [per_blob, TIME_PER_SLIVER].map(|it| it.mul_f64(blobs as f64));
             let mut holders = holders.clone();
             holders.sort_unstable();
             for slices in holders.chunk_by(|a, b| a == b) {
@@ -205,14 +216,22 @@ impl Fleet {
         Duration::from_secs_f64((seeks / rate.max(1) as f64).min(LONGEST_BOUND_SECONDS))
     }
 
-    /// Each holder of the first volume reads its copy of the record back, and a new one fetches it.
+    /// Each holder of the first volume reads its copy of the record back, and a new one gets it
+    /// from another. Only the pages of version 12 come from the ledger, and one in sixty of the rest.
     pub(super) fn time_for_edits(&self, usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
         let present =
             BTreeSet::from_iter(self.committee.iter().take(1).flatten().map(|it| it.holder));
         let planned = BTreeSet::from_iter(planned.iter().take(1).flatten().copied());
-        let copies = present.iter().filter_map(|holder| usage.edits_bytes.get(holder.index()));
-        let bytes = copies.max().map_or(0.0, |&it| it as f64);
-        let fetched = bytes * planned.difference(&present).count() as f64;
+        let most = |of: &[u64]| {
+            let copies = present.iter().filter_map(|holder| of.get(holder.index()));
+            copies.max().map_or(0.0, |&it| it as f64)
+        };
+        let bytes = most(&usage.edits_bytes);
+        let from_ledger = match self.version >= ClusterVersion::V13 {
+            true => bytes.min(most(&usage.plain_edits_bytes) + bytes / 60.0),
+            false => bytes,
+        };
+        let fetched = from_ledger * planned.difference(&present).count() as f64;
         Duration::from_secs_f64((bytes / EDITS_RATE).max(fetched / LEDGERS_EDITS_RATE))
     }
 
@@ -359,8 +378,17 @@ mod tests {
             Usage { edits_bytes: vec![5000 * MB; fleet.members.len()], ..usage.clone() };
         assert_eq!(bound(&fleet, &with_edits) - bound(&fleet, &usage), 1000.0);
 
-        let newcomers = Vec::from_iter((100..120).map(NodeId));
-        assert_eq!(fleet.time_for_edits(&with_edits, &[newcomers]).as_secs(), 2000);
+        let newcomers = [Vec::from_iter((100..120).map(NodeId))];
+        let plain =
+            Usage { plain_edits_bytes: with_edits.edits_bytes.clone(), ..with_edits.clone() };
+        for (version, usage, seconds) in [
+            (ClusterVersion(12), &with_edits, 2000),
+            (ClusterVersion::V13, &plain, 2000),
+            (ClusterVersion::V13, &with_edits, 1000),
+        ] {
+            fleet.version = version;
+            assert_eq!(fleet.time_for_edits(usage, &newcomers).as_secs(), seconds);
+        }
 
         fleet.switch(&fleet.plan_to_fit(&with_edits, NOW).unwrap(), NOW);
         fleet.set_repair_rate(Some(1000 * MB), NOW);
@@ -524,6 +552,37 @@ mod tests {
         assert_eq!([seconds(1000), seconds(10)], [12.0, 52.0]);
     }
 
+    /// 40 PB under the archive's profile, on disks of 30 TB that are 69% full. A tenth of the bytes are
+    /// frames of 25 MB, and each master has a sidecar. Editors leave a disk three quarters of its seeks.
+    #[test]
+    fn the_archives_bound_is_under_six_days_only_if_frames_share_extents() {
+        let (mut fleet, _) = archive(0, None);
+        (fleet.code, fleet.committee) = (Code::grid(1000, 75, 10).unwrap(), vec![]);
+        fleet.settings.read_back_turns = Turns(8);
+        let (nodes, volumes) = (2670_u32, 43_u32);
+        (10..nodes).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+        let holder = |slice| NodeId(slice % nodes);
+        let holders = |volume| (0..1000).map(|shard| holder(1000 * volume + shard)).collect();
+        // The fullest has 17 slices, which makes it 5% fuller than the mean.
+        let holders: Vec<Vec<NodeId>> = (0..volumes).map(holders).collect();
+        let each = |all: f64| vec![(all / 43.0 * 16.1 / 17.0) as u64; 43];
+        let (masters, frames) = (36e15 / 900e6, 4e15 / 25e6);
+        let days = |extents: f64, rate| {
+            let usage = Usage {
+                slice_bytes: each(40e15 * 1.37 / 1000.0),
+                blobs: each(2.0 * masters + frames),
+                extents: each(extents),
+                leases: each(extents / 1024.0),
+                disk_rates: vec![Some(rate * MB); nodes as usize],
+                seek_rates: vec![Some(94); nodes as usize],
+                ..Usage::default()
+            };
+            (fleet.plan_for(holders.clone(), &usage).forecast.bound_seconds / DAY * 10.0).ceil()
+        };
+        let (shared, apart) = (2.0 * masters + frames / 29.0, 3.0 * masters + frames);
+        assert_eq!([days(shared, 100), days(shared, 70), days(apart, 100)], [60.0, 77.0, 108.0]);
+    }
+
     #[test]
     fn the_bound_has_time_for_a_hard_disk_to_seek_twice_for_each_small_file() {
         let (mut fleet, mut usage) = archive(16, None);
@@ -551,7 +610,7 @@ mod tests {
         assert!(forecast.warning.unwrap().contains("blobs"));
     }
 
-    /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 77 MB/s. This one has 16 TB, in
+    /// A hard disk seeks in 8 ms and reads 200 MB/s, and gives repair 77 MB/s. This one has 16 TB, in
     /// pieces of 130 KB. With 6% of the shards lost, sums ask for 0.38 of them, each at its own holder's
     /// pace. The decodes take one scan, and so does reading back.
     #[test]

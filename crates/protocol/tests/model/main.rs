@@ -6,6 +6,7 @@ mod freed;
 mod marks;
 mod read_leases;
 mod rot;
+mod shared_extent;
 mod steps;
 mod world;
 

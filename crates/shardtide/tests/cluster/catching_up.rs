@@ -33,7 +33,7 @@ fn await_refusals(cluster: &Cluster) {
 }
 
 /// It takes no list of nodes, and so can't have scanned.
-fn catch_up(db: &Scratch, cluster: &Cluster) -> Blob {
+pub fn catch_up(db: &Scratch, cluster: &Cluster) -> Blob {
     await_refusals(cluster);
     let report: Value = cluster.run(&command(&db.url())).json();
     assert!(report["caught_up_rows"].as_u64() > Some(0), "{report}");

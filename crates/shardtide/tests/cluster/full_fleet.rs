@@ -224,6 +224,9 @@ fn status_and_the_console_warn_before_the_fleet_is_full_and_say_when_it_is() {
     };
     (0..17).for_each(|_| drop(fleet.save(5_000_000)));
     fill_until("Add nodes now");
+    let plan: protocol::report::Forecast = cluster.operate("epoch plan").json();
+    assert!(plan.fill_at_bound > Some(0.65), "{plan:?}");
+    assert!(cluster.run("epoch plan").ok().contains("%, with uploads like last week's"));
     browser.sees("#space .warn", "7");
     browser.screenshot("console-filling");
     fill_until("UPLOADS ARE REFUSED");

@@ -80,6 +80,7 @@ mod scopes_in_outages;
 mod sdks;
 mod security;
 mod settings;
+mod shared_extents;
 mod sign_on;
 mod snapshots;
 mod stopped_nodes;

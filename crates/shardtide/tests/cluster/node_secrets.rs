@@ -138,6 +138,7 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
         SyncScrubs::KIND,
         CopyEdits::KIND,
         protocol::edits::CopyUnsaved::KIND,
+        protocol::handed_edits::FindRows::KIND,
         TakeRepairTurn::KIND,
         EndRepairTurn::KIND,
         protocol::processes::Register::KIND,
@@ -148,7 +149,13 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     let others =
         [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND, Echo::KIND];
     let checks = [DescribeHeld::KIND, Recheck::KIND, DecodeChecksums::KIND, GetLatePeers::KIND];
-    let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain(checks));
+    let repair = BTreeSet::from_iter(
+        reads
+            .into_iter()
+            .chain(others)
+            .chain(checks)
+            .chain([protocol::handed_edits::HandOnEdits::KIND]),
+    );
     assert_eq!(open_kinds(&runtime, &working, &victim), repair);
     // Also at a node that has restarted, and knows nothing.
     for restarts in [false, true] {

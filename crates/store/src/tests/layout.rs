@@ -84,10 +84,25 @@ fn an_extent_that_ends_a_blob_leaves_memory_at_the_next_checkpoint() {
     disk.state().limits.tail_segments = 1;
     let store = Stepped::open(&disk);
     let mut slivers = Vec::from_iter(whole(0..4).into_iter().map(plain));
-    slivers[15].stripe.manifest_len = 1;
+    slivers[15].stripe.manifest_len = 1000;
     store.wait(store.put(slivers, Purpose::Upload)).unwrap();
     store.finish_chores();
     assert_eq!(store.index().files().next().unwrap().held, set(&whole([1])));
+}
+
+#[test]
+fn small_blobs_are_gathered_until_their_extent_is_full() {
+    let store = Stepped::open(&roomy(Hdd));
+    for place in 0..=u8::MAX {
+        assert_eq!(store.index().files().count(), 0);
+        let mut sliver = plain(key(0, place));
+        sliver.stripe.manifest_len = 100;
+        store.put_now(&[sliver], Purpose::Upload);
+        store.1.lock().checkpoints.make_due();
+        store.finish_chores();
+    }
+    let file = store.index().files().next().unwrap().clone();
+    assert_eq!((file.held.len(), file.recent.len()), (256, 2));
 }
 
 #[test]

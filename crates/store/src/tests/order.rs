@@ -126,3 +126,23 @@ async fn on_a_hard_disk_only_a_full_step_of_repairs_cuts_the_pause_short() {
     assert_eq!(put(step_bytes - 1, Purpose::Copy), Some(commit_interval));
     assert_eq!(put(1, Purpose::Copy), None);
 }
+
+#[test]
+fn a_step_takes_a_copys_run_whole_but_no_more_than_an_audit_would_check() {
+    let steps = |calls: &[u64]| {
+        let queue = Queue::new(Limits { commit_interval: Default::default(), ..Limits::HDD });
+        let bytes = bytes::Bytes::from(vec![1; 1 << 20]);
+        for &megabytes in calls {
+            let sliver = |extent| Sliver { bytes: bytes.clone(), ..long_sliver(0, extent) };
+            queue.put((0..megabytes).map(sliver).collect(), Purpose::Copy);
+        }
+        let step = || {
+            let repairs = queue.next_turn(Chores::Some).unwrap().repairs;
+            Some(repairs.iter().map(|it| it.slivers.len()).sum::<usize>()).filter(|&it| it > 0)
+        };
+        Vec::from_iter(std::iter::from_fn(step))
+    };
+    assert_eq!(steps(&[15, 15, 2, 15]), [15, 15, 2, 15]);
+    assert_eq!(steps(&[3, 3, 3, 3, 7]), [9, 10]);
+    assert_eq!(steps(&[20]), [8, 8, 4]);
+}
