@@ -59,9 +59,10 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::refusal)
         .call(Coordinator::edit::<AbortMultipart>)
         .call(|me, GetReferences(id)| {
-            me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
-                txn.references(id).boxed()
-            })
+            me.consult(
+                [&Prefetch::size_of(id)[..], &[Prefetch::retention()]].concat(),
+                move |txn| txn.references(id).boxed(),
+            )
         })
         .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
         .by_name(|me, GetBucket(name)| me.bucket(name))

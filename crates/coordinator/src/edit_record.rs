@@ -55,7 +55,7 @@ impl Coordinator {
     /// real ledger. So nothing is stored for one that they don't follow.
     pub(crate) async fn unsaved(self: Arc<Self>, _: GetUnsaved) -> Result<Unsaved, RpcError> {
         self.await_current_key().await;
-        let found = self.prove(vec![Prefetch::saved_edit()], |txn| {
+        let found = self.prove(Prefetch::unsaved_edits().into(), |txn| {
             async move { Ok((last_commit(txn), txn.unsaved_edits().await?)) }.boxed()
         });
         let (moment, (saved, rows, has_more)) = found.await?;

@@ -2,17 +2,32 @@
 
 use std::sync::Arc;
 
-use ledger::LedgerSummary;
+use ledger::{LedgerSummary, Work};
 use prometheus_client::registry::Registry;
 use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
 
 use crate::{Coordinator, STALE_AFTER, harms, liveness::Liveness, space, status, warnings};
 
+fn measure_work(work: Work, sink: &mut Sink) {
+    sink.counter("ledger_transactions", "That this coordinator has committed", work.transactions);
+    sink.counter("ledger_decisions", "The calls that shared them", work.decisions);
+    sink.counter("ledger_round_trips", "That they took", work.round_trips);
+    let help = "Of those, the ones that a single call took for itself";
+    sink.counter("ledger_unplanned_round_trips", help, work.unplanned_round_trips);
+    let help = "That they waited for the ledger's lock";
+    sink.counter("ledger_wait_milliseconds", help, work.waited.as_millis() as u64);
+    sink.counter("ledger_lock_milliseconds", "That they held it", work.held.as_millis() as u64);
+}
+
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
         let this = self.clone();
         telemetry::register(registry, &self.network, move |sink| this.measure(sink));
+    }
+
+    pub fn ledger_work(&self) -> Work {
+        self.ledger.work()
     }
 
     fn measure(&self, sink: &mut Sink) {
@@ -26,6 +41,7 @@ impl Coordinator {
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         let help = "Reads by name that took no transaction";
         sink.counter("reads_without_lock", help, self.reads_without_lock());
+        measure_work(self.ledger_work(), sink);
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", age.as_secs_f64());

@@ -154,7 +154,7 @@ impl Txn {
             encode(attributes),
         );
         let row = (encode(&(object, attributes)), 0);
-        self.db.write_keys(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
+        self.db.write_row(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
         self.count_in(Table::Objects, &path(&name.bucket, &name.key), object);
         self.reprieve(object.blob);
     }

@@ -40,6 +40,7 @@ pub struct Update {
     pub tail: Option<Tail>,
     /// When it asked to commit.
     pub ended: Instant,
+    pub round_trips: u64,
 }
 
 impl LedgerCache {
@@ -56,7 +57,7 @@ impl LedgerCache {
     }
 
     pub(crate) fn apply(&mut self, update: Update) {
-        let Update { head, view, commits, backlog, mut leases, tail, ended } = update;
+        let Update { head, view, commits, backlog, mut leases, tail, ended, .. } = update;
         let updated = Instant::now().min(ended + SLOW_COMMIT);
         if self.age() >= Stamp::STALL || head.now >= self.head.now + Stamp::STALL {
             self.resumed = head.now;

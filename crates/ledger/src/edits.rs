@@ -34,16 +34,17 @@ pub type StoredRow = (RowId, Vec<u8>);
 /// Selects the rows of a table that follow an ID, up to about 512 KB.
 macro_rules! page_of {
     ($table:literal) => {
+        page_of!($table, "id, body", "$1")
+    };
+    ($table:literal, $columns:literal, $after:literal) => {
         concat!(
-            "SELECT id, body FROM ",
-            $table,
-            " WHERE id > $1 AND id <= (
+            concat!("SELECT ", $columns, " FROM ", $table, " WHERE id > ", $after),
+            " AND id <= (
                  SELECT id FROM (
                      SELECT id, sum(bytes) OVER (ORDER BY id) - bytes AS earlier FROM (
-                         SELECT id, length(body) AS bytes FROM ",
-            $table,
-            "
-                         WHERE id > $1 ORDER BY id LIMIT 2048
+                         SELECT id, length(body) AS bytes",
+            concat!(" FROM ", $table, " WHERE id > ", $after),
+            " ORDER BY id LIMIT 2048
                      ) AS sizes
                  ) AS sums WHERE earlier < 524288 ORDER BY id DESC LIMIT 1
              ) ORDER BY id"
@@ -96,6 +97,21 @@ impl Prefetch {
     pub fn saved_edit() -> Prefetch {
         let select = sql!("SELECT saved, 0 FROM edits_head WHERE saved IS NOT NULL");
         Prefetch::broad("edits_head", select)
+    }
+
+    /// What [`Txn::unsaved_edits`] reads. All the gateways that ask in one transaction share it.
+    pub fn unsaved_edits() -> [Prefetch; 2] {
+        [Prefetch::saved_edit(), Prefetch::unsaved_page()]
+    }
+
+    /// Each row's ID, followed by its bytes.
+    fn unsaved_page() -> Prefetch {
+        let select = page_of!(
+            "edits",
+            "CAST(id || body AS BYTEA), 0",
+            "coalesce((SELECT saved FROM edits_head), $1)"
+        );
+        Prefetch::broad("edits", sql!(select, RowId::default().0))
     }
 }
 
@@ -355,7 +371,14 @@ impl Txn {
         if saved >= newest {
             return Ok((saved, vec![], false));
         }
-        let rows = stored(self.db.query(sql!(page_of!("edits"), saved.0)).await?)?;
+        let page = self.db.read(Prefetch::unsaved_page()).await?.iter();
+        let page = page.map(|(row, _)| row.split_at(saved.0.len()));
+        // An earlier decision of this transaction may have noted that more are saved.
+        let page = page.filter(|(id, _)| **id > saved.0[..]);
+        let mut rows = stored(page.map(|(id, body)| (id.into(), body.into())).collect())?;
+        if rows.is_empty() {
+            rows = stored(self.db.query(sql!(page_of!("edits"), saved.0)).await?)?;
+        }
         let has_more = rows.last().is_some_and(|(last, _)| *last < newest);
         Ok((saved, rows, has_more))
     }
@@ -369,6 +392,12 @@ impl Txn {
     /// the oldest, but never the newest, by which a rebuild sees that its backup lacks any. Nor any that
     /// either snapshot needs, since the newer may prove unreadable.
     pub fn note_vouched(&mut self, vouched: CommitNumber) {
+        self.vouched = Some(vouched);
+    }
+
+    /// It comes last, or all that has been read of the record would be read again.
+    pub(crate) fn write_vouched(&mut self) {
+        let Some(vouched) = self.vouched else { return };
         self.db.write(sql!(
             "UPDATE edits_head SET vouched = coalesce(
                  (SELECT id FROM edits WHERE commit_number <= $1 ORDER BY id DESC LIMIT 1), vouched)",

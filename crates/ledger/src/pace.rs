@@ -10,6 +10,14 @@ pub const COMMIT_WITHIN: Duration = Duration::from_secs(5);
 /// No gateway waits for longer.
 const LONGEST: Duration = Duration::from_secs(15);
 
+/// How long a transaction goes on taking decisions, once it has waited so long for the lock and its reads.
+///
+/// Where turns are slow to come, one must get more done, or the queue outgrows them
+/// (`journal/bugs/peak-ledger.md`). Yet three coordinators all have theirs well within a second.
+pub fn time_to_decide(waited: Duration) -> Duration {
+    waited.clamp(Duration::from_millis(50), Duration::from_millis(250))
+}
+
 /// The time of the slowest of the recent transactions, with its wait for the lock.
 #[derive(Clone, Copy, Default)]
 pub struct Pace(Duration);

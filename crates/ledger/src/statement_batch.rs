@@ -15,7 +15,7 @@ use crate::{
     connection::SqlConnection,
     dialect::Dialect,
     sql::{Sql, Value},
-    unsent::Unsent,
+    unsent::{RowKey, Unsent},
     warnings,
 };
 
@@ -54,6 +54,7 @@ pub struct StatementBatch {
     known: BTreeMap<Prefetch, Rows>,
     /// What has been named, and not yet read.
     declared: BTreeSet<Prefetch>,
+    round_trips: u64,
 }
 
 /// What is known, for a writer to bring up to date.
@@ -79,12 +80,24 @@ impl Known<'_> {
 impl StatementBatch {
     pub fn new(db: SqlConnection) -> StatementBatch {
         let (unsent, known, declared) = Default::default();
-        StatementBatch { dialect: Dialect::of(&db), db, unsent, known, declared }
+        StatementBatch { dialect: Dialect::of(&db), db, unsent, known, declared, round_trips: 0 }
     }
 
     /// Has these fetched with whatever is next sent.
     pub fn declare(&mut self, prefetches: impl IntoIterator<Item = Prefetch>) {
         self.declared.extend(prefetches);
+    }
+
+    /// Takes a round trip only if any is unknown.
+    pub async fn fetch_declared(&mut self) -> Result<()> {
+        if self.declared.iter().any(|it| !self.known.contains_key(it)) {
+            self.exchange(vec![]).await?;
+        }
+        Ok(())
+    }
+
+    pub fn round_trips(&self) -> u64 {
+        self.round_trips
     }
 
     pub async fn read(&mut self, prefetch: Prefetch) -> Result<&Rows> {
@@ -109,18 +122,35 @@ impl StatementBatch {
         self.keys_of(&sql)
     }
 
-    /// The same for an `INSERT … VALUES (…)`, whose key no other row of this transaction has.
-    /// Such rows share a statement, which spares the database from planning each.
+    /// The same for an `INSERT … VALUES (…)`, whose key no other row of this transaction has, or for
+    /// a `DELETE … IN ($1)`. Such rows share a statement, which spares the database from planning each.
     pub fn write_row(&mut self, sql: Sql) -> Known<'_> {
-        self.unsent.push_row(&sql, None, self.dialect);
+        self.unsent.push_row(&sql, RowKey::Unique, self.dialect);
         self.keys_of(&sql)
     }
 
     /// The same for any statement with a `VALUES (…)`, whose row makes needless an earlier one with
     /// the same key. That is its first `key_len` values.
     pub fn overwrite_row(&mut self, key_len: usize, sql: Sql) -> Known<'_> {
-        self.unsent.push_row(&sql, Some(key_len), self.dialect);
+        self.unsent.push_row(&sql, RowKey::Overwrites(key_len), self.dialect);
         self.keys_of(&sql)
+    }
+
+    /// The same for a row whose key the table lacks.
+    pub fn write_new_row(&mut self, key_len: usize, sql: Sql) -> Known<'_> {
+        self.unsent.push_row(&sql, RowKey::New(key_len), self.dialect);
+        self.keys_of(&sql)
+    }
+
+    /// Deletes the rows that have these keys by never sending them, if all are
+    /// [new](Self::write_new_row) and still here.
+    pub fn withdraw_rows(
+        &mut self,
+        insert: &'static str,
+        keys: &[Vec<Value>],
+    ) -> Option<Known<'_>> {
+        let insert = Sql { text: insert, values: vec![] };
+        self.unsent.withdraw(&insert, keys).then(|| self.keys_of(&insert))
     }
 
     fn keys_of(&mut self, write: &Sql) -> Known<'_> {
@@ -204,6 +234,7 @@ impl StatementBatch {
     /// no buffered statement touches.
     pub fn bypass(&mut self, prefetch: &Prefetch) -> &mut SqlConnection {
         self.known.remove(prefetch);
+        self.round_trips += 1;
         &mut self.db
     }
 
@@ -225,6 +256,7 @@ impl StatementBatch {
     }
 
     async fn send(&mut self) -> Result<Vec<Vec<AnyRow>>> {
+        self.round_trips += 1;
         let message = std::mem::take(&mut self.unsent).into_message(self.dialect);
         let message = raw_sql(AssertSqlSafe(message));
         let mut replies = message.fetch_many(&mut self.db);

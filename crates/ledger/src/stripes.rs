@@ -22,7 +22,7 @@ use crate::{
     key,
     packed::{StripeRow, extent_key},
     sql::{Sql, Value, sql},
-    statement_batch::{Rows, parse},
+    statement_batch::{Known, Rows, parse},
 };
 
 /// Extents that one statement looks up.
@@ -41,7 +41,7 @@ macro_rules! table {
         &Table {
             name: $name,
             select_owned: concat!("SELECT body, 0 FROM ", $name, " WHERE owner = $1"),
-            delete_owned: concat!("DELETE FROM ", $name, " WHERE owner = $1"),
+            delete_owned: concat!("DELETE FROM ", $name, " WHERE owner IN ($1)"),
             insert: concat!("INSERT INTO ", $name, " VALUES ($1, $2, $3, $4)", $on_conflict),
         }
     };
@@ -157,7 +157,30 @@ impl Prefetch {
         let [first, last] = [0, u64::MAX].map(|serial| Owner::from(UploadId { session, serial }));
         let select = "SELECT owner, count(*) FROM stripes WHERE owner BETWEEN $1 AND $2
                       GROUP BY owner";
-        Prefetch::broad("stripes", sql!(select, first.key(), last.key()))
+        Prefetch::keyed("stripes", sql!(select, first.key(), last.key()))
+    }
+}
+
+impl Known<'_> {
+    fn add_owned(&mut self, owner: Owner, body: Vec<u8>) {
+        self.amend(&Prefetch::stripes_of(owner), |rows| rows.push((body, 0)));
+        if let Owner::Upload(upload) = owner {
+            self.amend(&Prefetch::uploads_of(upload.session), |uploads| {
+                let key = owner.key();
+                match uploads.iter_mut().find(|it| it.0 == key) {
+                    Some((_, count)) => *count += 1,
+                    None => uploads.push((key, 1)),
+                }
+            });
+        }
+    }
+
+    fn clear_owned(&mut self, owner: Owner) {
+        self.amend(&Prefetch::stripes_of(owner), Vec::clear);
+        if let Owner::Upload(upload) = owner {
+            let key = owner.key();
+            self.amend(&Prefetch::uploads_of(upload.session), |all| all.retain(|it| it.0 != key));
+        }
     }
 }
 
@@ -209,9 +232,9 @@ impl Txn {
         Ok((stripes.len() <= most).then_some(stripes))
     }
 
-    /// Makes stripes live. Their leases must exist.
+    /// Makes stripes live, which must not be. Their leases must exist.
     pub async fn add_stripes(&mut self, owner: Owner, stripes: &[CertifiedStripe]) -> Result<()> {
-        self.insert_rows(owner, stripes);
+        self.insert_rows(owner, stripes, true);
         self.count_plain(stripes, 1);
         for CertifiedStripe { stripe, .. } in stripes {
             let bytes = self.stored_len(stripe);
@@ -270,13 +293,24 @@ impl Txn {
     /// Gives `to` these stripes, which must be exactly those that `from` owns.
     pub fn transfer_stripes(&mut self, stripes: &[CertifiedStripe], from: Owner, to: Owner) {
         self.changes();
-        if matches!(from, Owner::Blob(_)) || matches!(to, Owner::Blob(_)) {
-            self.delete_rows(from);
-        } else {
+        match (from, to) {
+            (Owner::Blob(_), _) => self.delete_rows(from),
+            // Most blobs are recorded by the transaction that certifies their stripes.
+            (_, Owner::Blob(_)) => {
+                let key = |it: &CertifiedStripe| {
+                    let id = it.stripe.id;
+                    vec![extent_key(id).into(), i64::from(id.number.place()).into()]
+                };
+                let keys = Vec::from_iter(stripes.iter().map(key));
+                match self.db.withdraw_rows(table_of(from).insert, &keys) {
+                    Some(mut known) => known.clear_owned(from),
+                    None => self.delete_rows(from),
+                }
+            }
             // The new rows take their place.
-            self.db.known().amend(&Prefetch::stripes_of(from), Vec::clear);
+            _ => self.db.known().clear_owned(from),
         }
-        self.insert_rows(to, stripes);
+        self.insert_rows(to, stripes, false);
     }
 
     /// Takes a live stripe from its owner, and keeps it for ever.
@@ -286,7 +320,7 @@ impl Txn {
             let mut others = self.stripes_of(owner).await?;
             others.retain(|other| *other != stripe);
             self.transfer_stripes(&[stripe], owner, Owner::Nobody);
-            self.insert_rows(owner, &others);
+            self.insert_rows(owner, &others, false);
         }
         Ok(())
     }
@@ -302,27 +336,25 @@ impl Txn {
         Ok(uploads)
     }
 
-    fn insert_rows(&mut self, owner: Owner, stripes: &[CertifiedStripe]) {
+    fn insert_rows(&mut self, owner: Owner, stripes: &[CertifiedStripe], are_new: bool) {
         let rows = match owner {
             Owner::Blob(_) => StripeRow::fold(stripes),
             _ => stripes.chunks(1).flat_map(StripeRow::fold).collect(),
         };
-        let owned = Prefetch::stripes_of(owner);
         for row in rows {
             let ((extent, place), body) = (row.primary_key(), encode(&row));
             let insert = sql!(table_of(owner).insert, extent, place, owner.key(), &body[..]);
             let mut known = match owner {
                 Owner::Blob(_) => self.db.write_row(insert),
+                _ if are_new => self.db.write_new_row(2, insert),
                 _ => self.db.overwrite_row(2, insert),
             };
-            known.amend(&owned, |rows| rows.push((body, 0)));
+            known.add_owned(owner, body);
         }
     }
 
     fn delete_rows(&mut self, owner: Owner) {
-        self.db
-            .write_keys(sql!(table_of(owner).delete_owned, owner.key()))
-            .amend(&Prefetch::stripes_of(owner), Vec::clear);
+        self.db.write_row(sql!(table_of(owner).delete_owned, owner.key())).clear_owned(owner);
     }
 
     async fn strike_from_leases(&mut self, stripes: &[CertifiedStripe]) -> Result<()> {

@@ -27,8 +27,8 @@ impl Txn {
 
     pub(crate) fn end_takedown(&mut self, id: ContentId) {
         if self.fleet().version >= ClusterVersion::V13 {
-            let delete = sql!("DELETE FROM takedowns WHERE blob = $1", id.0);
-            self.db.write_keys(delete).amend(&Prefetch::takedown(id), Vec::clear);
+            let delete = sql!("DELETE FROM takedowns WHERE blob IN ($1)", id.0);
+            self.db.write_row(delete).amend(&Prefetch::takedown(id), Vec::clear);
         }
     }
 

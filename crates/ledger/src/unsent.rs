@@ -23,12 +23,29 @@ enum Statement {
 struct Rows {
     text: &'static str,
     table: Option<&'static str>,
-    /// Each is spelled out, and found by its key.
-    rows: BTreeMap<Vec<Value>, String>,
+    rows: BTreeMap<Vec<Value>, Row>,
 }
 
-/// The text before the row of a `… VALUES (…) …`, the row, and the text after it.
+struct Row {
+    spelled: String,
+    /// Without it the table would have no row with its key.
+    is_new: bool,
+}
+
+pub enum RowKey {
+    /// It takes no other row's place.
+    Unique,
+    /// Its first so many values. It makes needless an earlier row that has the same.
+    Overwrites(usize),
+    /// The same, and the table has no such row.
+    New(usize),
+}
+
+/// The text before the row of a `… VALUES (…) …` or a `… IN ($1)`, the row, and the text after it.
 fn split(text: &'static str) -> [&'static str; 3] {
+    if let Some(before) = text.strip_suffix("$1)").filter(|it| it.ends_with(" IN (")) {
+        return [before, "$1", ")"];
+    }
     let start = text.find("VALUES (").expect("it has a row") + "VALUES ".len();
     let end = start + text[start..].find(')').expect("the row ends") + 1;
     [&text[..start], &text[start..end], &text[end..]]
@@ -48,27 +65,49 @@ impl Unsent {
         self.statements.push(Statement::Whole(text, spelled));
     }
 
-    /// Adds a row to the last statement about its table if that has the same text, in the place of
-    /// any row whose first `key_len` values, if that is given, are the same. The statement must read
-    /// no other table.
-    pub fn push_row(&mut self, sql: &Sql, key_len: Option<usize>, dialect: &Dialect) {
-        let (text, table) = (sql.text, sql.target());
-        let unique = || vec![Value::Number(self.bytes as i64)];
-        let key = key_len.map_or_else(unique, |len| sql.values[..len].to_vec());
-        let row = sql.spell_part(split(text)[1], dialect);
-        self.bytes += row.len();
-        let last = self.statements.iter_mut().rfind(|statement| match statement {
+    /// The last statement about this one's table and its place, if that has the same text.
+    fn like(&mut self, sql: &Sql) -> Option<(usize, &mut Rows)> {
+        let table = sql.target();
+        let last = self.statements.iter_mut().enumerate().rfind(|(_, it)| match it {
             Statement::Whole(other, _) => table.is_none_or(|table| other.contains(table)),
             Statement::Rows(other) => other.table == table,
         });
         match last {
-            Some(Statement::Rows(last)) if last.text == text => _ = last.rows.insert(key, row),
-            _ => self.statements.push(Statement::Rows(Rows {
-                text,
-                table,
-                rows: [(key, row)].into(),
-            })),
+            Some((place, Statement::Rows(last))) if last.text == sql.text => Some((place, last)),
+            _ => None,
         }
+    }
+
+    /// Adds a row to the last statement about its table if that has the same text. The statement must
+    /// read no other table.
+    pub fn push_row(&mut self, sql: &Sql, key: RowKey, dialect: &Dialect) {
+        let (is_new, text) = (matches!(key, RowKey::New(_)), sql.text);
+        let key = match key {
+            RowKey::Unique => vec![Value::Number(self.bytes as i64)],
+            RowKey::Overwrites(len) | RowKey::New(len) => sql.values[..len].to_vec(),
+        };
+        let row = Row { spelled: sql.spell_part(split(text)[1], dialect), is_new };
+        self.bytes += row.spelled.len();
+        match self.like(sql) {
+            Some((_, last)) => _ = last.rows.insert(key, row),
+            None => {
+                let (table, rows) = (sql.target(), [(key, row)].into());
+                self.statements.push(Statement::Rows(Rows { text, table, rows }));
+            }
+        }
+    }
+
+    /// Takes back all of these rows, or none. They must be new, and no later statement about their table.
+    pub fn withdraw(&mut self, insert: &Sql, keys: &[Vec<Value>]) -> bool {
+        let Some((place, Rows { rows, .. })) = self.like(insert) else { return false };
+        if !keys.iter().all(|key| rows.get(key).is_some_and(|row| row.is_new)) {
+            return false;
+        }
+        keys.iter().for_each(|key| drop(rows.remove(key)));
+        if rows.is_empty() {
+            self.statements.remove(place);
+        }
+        true
     }
 
     pub fn into_message(self, dialect: &Dialect) -> String {
@@ -78,7 +117,8 @@ impl Unsent {
                 Statement::Whole(_, spelled) => message.push_str(&spelled),
                 Statement::Rows(Rows { text, rows, .. }) => {
                     let [before, _, after] = split(text).map(|part| dialect.translate(part));
-                    message.extend([before, Vec::from_iter(rows.into_values()).join(","), after]);
+                    let rows = Vec::from_iter(rows.into_values().map(|row| row.spelled));
+                    message.extend([before, rows.join(","), after]);
                 }
             }
             message.push(';');
@@ -107,7 +147,7 @@ mod tests {
         ] {
             match key {
                 0 => unsent.push(text, text.into()),
-                _ => unsent.push_row(&sql!(text, key, value), Some(1), &SQLITE),
+                _ => unsent.push_row(&sql!(text, key, value), RowKey::Overwrites(1), &SQLITE),
             }
         }
         assert_eq!(
@@ -116,6 +156,28 @@ mod tests {
              INSERT INTO dogs VALUES ( 1, 10);\
              DELETE FROM mice WHERE id IN (SELECT id FROM dogs);\
              INSERT INTO dogs VALUES ( 2, 20);"
+        );
+    }
+
+    #[test]
+    fn only_rows_that_nothing_has_seen_or_rests_on_are_withdrawn() {
+        let (insert, delete) =
+            ("INSERT INTO cats VALUES ($1)", "DELETE FROM cats WHERE id IN ($1)");
+        let mut unsent = Unsent::default();
+        let withdraw = |unsent: &mut Unsent, keys: &[i64]| {
+            unsent.withdraw(&sql!(insert), &Vec::from_iter(keys.iter().map(|&it| vec![it.into()])))
+        };
+        unsent.push_row(&sql!(insert, 1), RowKey::New(1), &SQLITE);
+        unsent.push_row(&sql!(insert, 2), RowKey::Overwrites(1), &SQLITE);
+        assert!(!withdraw(&mut unsent, &[1, 2]) && !withdraw(&mut unsent, &[1, 3]));
+        unsent.push_row(&sql!(delete, 7), RowKey::Unique, &SQLITE);
+        assert!(!withdraw(&mut unsent, &[1]));
+        unsent.push_row(&sql!(insert, 3), RowKey::New(1), &SQLITE);
+        assert!(withdraw(&mut unsent, &[3]));
+        unsent.push_row(&sql!(delete, 8), RowKey::Unique, &SQLITE);
+        assert_eq!(
+            unsent.into_message(&SQLITE),
+            "INSERT INTO cats VALUES ( 1),( 2);DELETE FROM cats WHERE id IN ( 7, 8);"
         );
     }
 }

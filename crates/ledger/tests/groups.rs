@@ -44,6 +44,7 @@ fn every_prefetch() -> Vec<Prefetch> {
         let owners = [upload(n), Owner::Blob(id), Owner::Multipart(multipart)];
         let others = [
             Prefetch::blob(id),
+            Prefetch::last_referenced(id),
             Prefetch::object(&name(n)),
             Prefetch::answer_to(IdempotencyKey([n; 16])),
             Prefetch::multipart(multipart),
@@ -138,6 +139,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.add_part(multipart, &part, upload(b)).await?
         }
         14 => txn.end_multipart(multipart).await?,
+        15 => txn.recommit_blob(id),
         _ => {}
     }
     let mut uploads: Vec<_> =
@@ -152,7 +154,10 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         (stripes_of(txn, upload(b)).await?, stripes_of(txn, Owner::Multipart(multipart)).await?),
         (txn.multipart(multipart).await.is_ok(), txn.require_bucket("b").await.is_ok(), uploads),
     );
-    Ok(format!("{seen:?}"))
+    // Commit numbers differ between the two, but not whether there is one.
+    let referenced = txn.last_referenced(id).await?;
+    assert!(kind != 15 || referenced.is_none_or(|it| it == txn.changes()));
+    Ok(format!("{seen:?} {}", referenced.is_some()))
 }
 
 /// Takes the steps in transactions of so many, on an empty ledger.
@@ -200,7 +205,7 @@ async fn answers(
 async fn steps_give_the_same_answers_together_as_apart(db: &Scratch) {
     let mut random = StdRng::seed_from_u64(1);
     let mut draw = |below| random.random_range(..below);
-    let step = |serial| Step { kind: draw(16), a: draw(FEW), b: draw(FEW), serial };
+    let step = |serial| Step { kind: draw(17), a: draw(FEW), b: draw(FEW), serial };
     let steps: Vec<_> = (0..600).map(step).collect();
     let other = if let Scratch::Sqlite(_) = db { Scratch::postgres() } else { Scratch::sqlite() };
 

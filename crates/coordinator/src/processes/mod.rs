@@ -165,7 +165,7 @@ impl Coordinator {
                 }
                 table.hear_standbys(standbys, now);
                 table.prune(now);
-                txn.set_document(DOCUMENT, &table).await?;
+                txn.set_short_document(DOCUMENT, &table);
                 Ok((report_of(&table, txn), table.addresses().collect(), table.runs().collect()))
             }
             .boxed()

@@ -336,5 +336,6 @@ impl Txn {
             self.today(),
         ));
         known.amend(&Prefetch::blob(id), |rows| rows.resize(1, (vec![], size as i64)));
+        known.forget(&Prefetch::last_referenced(id));
     }
 }

@@ -112,7 +112,7 @@ impl Txn {
             }
         }
         let insert = "INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING";
-        let mut known = self.db.write_keys(sql!(insert, id.0, Text::new(holder)?));
+        let mut known = self.db.write_row(sql!(insert, id.0, Text::new(holder)?));
         known.amend(&prefetch, |rows| rows.push((vec![], HOLD)));
         Ok(())
     }
