@@ -215,15 +215,16 @@ impl Coordinator {
 
     /// It can only show that the ledger has the marks. That it lacks one takes a transaction.
     async fn check_without_lock(&self, node_marks: NodeMarks) -> Option<bool> {
-        let (known, later) = {
+        let (known, view, later) = {
             let cache = self.ledger.cache();
             if cache.is_restored() || cache.view().fleet.cluster != node_marks.cluster {
                 return None;
             }
-            (cache.commit_number(), node_marks.marks.iter().filter(|&it| cache.lacks(it)).collect())
+            let later = node_marks.marks.iter().filter(|&it| cache.lacks(it)).collect();
+            (cache.commit_number(), cache.view().clone(), later)
         };
         let (epoch, access) =
-            self.ledger.reader().epoch_and_access_if_it_has(known, later).await.ok()??;
+            self.ledger.reader().epoch_and_access_if_it_has(known, view, later).await.ok()??;
         // The gateway has its tokens from this cache, which only a transaction brings up to date.
         let has_missed_a_revocation =
             self.ledger.cache().view().access.after(&access.revocations()).is_some();

@@ -10,15 +10,9 @@ use protocol::{
     events::{Event, EventKind},
     fleet::Fleet,
 };
-use sqlx::{AssertSqlSafe, query, query_as, query_scalar, raw_sql};
+use sqlx::{AssertSqlSafe, query, query_as, query_scalar};
 
-use crate::{
-    Prefetch, Reader, Result, Txn, decode,
-    dialect::Dialect,
-    encode,
-    sql::{Sql, sql},
-    statement_batch::parse,
-};
+use crate::{Prefetch, Reader, Result, Txn, decode, encode, sql::sql};
 
 const KEPT_FOR: Duration = PROMISED_FOR.saturating_add(Duration::from_secs(24 * 3600));
 
@@ -498,9 +492,9 @@ impl Reader {
                 if after >= newest {
                     return Ok((oldest, newest, vec![]));
                 }
-                let select: Sql = sql!(page_of!("edits"), after.0);
-                let select = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db))));
-                Ok((oldest, newest, stored(parse(&select.fetch_all(db).await?)?)?))
+                // With a parameter the rows come as they are, and not in hexadecimal.
+                let select = query_as(page_of!("edits")).bind(after.0.to_vec());
+                Ok((oldest, newest, stored(select.fetch_all(db).await?)?))
             }
             .boxed()
         })

@@ -8,8 +8,9 @@ use protocol::{
     Access, ClusterVersion, CommitNumber, delta::Diff, fleet::Fleet, to_coordinator::View,
 };
 use serde::{Deserialize, Serialize};
+use sqlx::query;
 
-use crate::{Error, Prefetch, Result, Txn, decode, encode, migrations::VERSION_DOCUMENT};
+use crate::{Prefetch, Result, Txn, decode, encode, migrations::VERSION_DOCUMENT, sql::sql};
 
 const DOCUMENT: &str = "view_log";
 
@@ -38,7 +39,7 @@ pub struct FleetWrite {
     old: Arc<Fleet>,
     new: Arc<Fleet>,
     pub(crate) whole: Vec<u8>,
-    pub(crate) delta: Bytes,
+    delta: Bytes,
 }
 
 impl FleetWrite {
@@ -48,10 +49,23 @@ impl FleetWrite {
     }
 }
 
+impl Prefetch {
+    /// The log, unless the view is still this one. It comes with the lock.
+    pub(crate) fn view_log_after(known: CommitNumber) -> Prefetch {
+        let select = "SELECT body, 0 FROM documents
+                      WHERE name = $1 AND (SELECT view_number FROM head) <> $2";
+        Prefetch::broad("documents", sql!(select, DOCUMENT, known.0 as i64))
+    }
+}
+
 impl ViewLog {
+    fn ends_at(&self, view: CommitNumber) -> bool {
+        self.steps.back().is_some_and(|last| last.to == view)
+    }
+
     /// The fleet as of that commit, and the tokens if they are still the old ones.
     fn replay(&self, old: &View, to: CommitNumber) -> Option<(Arc<Fleet>, Option<Arc<Access>>)> {
-        self.steps.back().filter(|last| last.to == to)?;
+        self.ends_at(to).then_some(())?;
         let first = self.steps.iter().rposition(|step| step.from == old.commit_number)?;
         let (mut fleet, mut access) = (old.fleet.clone(), Some(old.access.clone()));
         for step in self.steps.range(first..) {
@@ -65,12 +79,11 @@ impl ViewLog {
 }
 
 impl Txn {
-    async fn view_log(&mut self) -> Result<ViewLog> {
-        match self.document(DOCUMENT).await {
-            // Nothing is lost with one that can't be decoded.
-            Err(Error::Unusable(_)) => Ok(ViewLog::default()),
-            log => Ok(log?.unwrap_or_default()),
-        }
+    async fn read_view_log(&mut self, prefetch: Prefetch) -> Result<()> {
+        let stored = self.db.read(prefetch).await?.first();
+        // Nothing is lost with one that can't be decoded.
+        self.view_log = stored.and_then(|(body, _)| decode(body).ok()).unwrap_or_default();
+        Ok(())
     }
 
     /// Reads the ledger's view, which has this commit number, given an earlier one.
@@ -79,7 +92,8 @@ impl Txn {
         old: View,
         commit_number: CommitNumber,
     ) -> Result<View> {
-        let (fleet, access) = match self.view_log().await?.replay(&old, commit_number) {
+        self.read_view_log(Prefetch::view_log_after(old.commit_number)).await?;
+        let (fleet, access) = match self.view_log.replay(&old, commit_number) {
             Some(replayed) => replayed,
             None => {
                 self.db.declare([VERSION_DOCUMENT, "fleet", "access"].map(Prefetch::document));
@@ -109,21 +123,34 @@ impl Txn {
         ready.unwrap_or_else(|| FleetWrite::new(old.clone(), new.clone()))
     }
 
+    /// Writes the log, and with it the fleet if that has changed, in one round trip.
     pub(crate) async fn log_view(
         &mut self,
         old: &View,
-        fleet: Option<Bytes>,
+        fleet: Option<FleetWrite>,
         changes_access: bool,
     ) -> Result<()> {
         let (from, to, at) = (old.commit_number, self.changes(), self.now());
-        let mut log = self.view_log().await?;
-        let continues = log.steps.back().is_some_and(|last| last.to == from);
-        while log.steps.len() >= MOST_STEPS
-            || log.steps.front().is_some_and(|first| !continues || first.at + KEPT_FOR < at)
-        {
-            log.steps.pop_front();
+        if !self.view_log.ends_at(from) {
+            self.read_view_log(Prefetch::document(DOCUMENT)).await?;
         }
-        log.steps.push_back(Step { from, to, at, fleet, changes_access });
-        self.set_document(DOCUMENT, &log).await
+        let (continues, steps) = (self.view_log.ends_at(from), &mut self.view_log.steps);
+        while steps.len() >= MOST_STEPS
+            || steps.front().is_some_and(|first| !continues || first.at + KEPT_FOR < at)
+        {
+            steps.pop_front();
+        }
+        let (whole, fleet) = fleet.map(|it| (it.whole, it.delta)).unzip();
+        steps.push_back(Step { from, to, at, fleet, changes_access });
+        let log = encode(&self.view_log);
+        let Some(whole) = whole else { return self.set_encoded_document(DOCUMENT, log).await };
+        let upsert = query(
+            "INSERT INTO documents VALUES ($1, $2), ($3, $4)
+             ON CONFLICT (name) DO UPDATE SET body = excluded.body",
+        );
+        let upsert = upsert.bind("fleet").bind(whole).bind(DOCUMENT).bind(log);
+        // The transaction reads neither of them again.
+        upsert.execute(self.db.bypass(&Prefetch::document(DOCUMENT))).await?;
+        Ok(())
     }
 }
