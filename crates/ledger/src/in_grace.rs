@@ -9,7 +9,9 @@ use futures::FutureExt;
 use protocol::{ContentId, to_coordinator::FoundBlob};
 use sqlx::query_as;
 
-use crate::{Prefetch, Reader, Result, Txn, blobs, connection::SqlConnection};
+use crate::{
+    Owner, Prefetch, Reader, Result, Txn, blobs, connection::SqlConnection, statement_batch::Rows,
+};
 
 impl Reader {
     /// `None` also for one that a rebuild has given up.
@@ -18,17 +20,28 @@ impl Reader {
     }
 }
 
+/// In the place of a blob's size, what marks the rows of its stripes, its grace and its takedown.
+const STRIPES: i64 = -1;
+const GRACE: i64 = -2;
+const TAKEDOWN: i64 = -3;
+
+/// Outside a transaction, where `None` proves nothing.
 pub(crate) async fn found_blob(db: &mut SqlConnection, id: ContentId) -> Result<Option<FoundBlob>> {
-    let Some(blob) = blobs::find(db, id).await?.filter(|it| !it.stripes.is_empty()) else {
-        return Ok(None);
-    };
     let select = query_as(
-        "SELECT takedowns.blob FROM deletions
-         LEFT JOIN takedowns ON takedowns.blob = deletions.blob WHERE deletions.blob = $1",
+        "SELECT stripes, size FROM blobs WHERE id = $1
+         UNION ALL SELECT body, -1 FROM extents WHERE owner = $2
+         UNION ALL SELECT blob, -2 FROM deletions WHERE blob = $1
+         UNION ALL SELECT blob, -3 FROM takedowns WHERE blob = $1",
     );
-    let row: Option<(Option<Vec<u8>>,)> = select.bind(id.0.to_vec()).fetch_optional(db).await?;
-    let is_taken_down = matches!(row, Some((Some(_),)));
-    Ok(Some(FoundBlob { is_taken_down, ..FoundBlob::new(blob, row.is_some()) }))
+    let select = select.bind(id.0.to_vec()).bind(Owner::Blob(id).key());
+    let (owned, others): (Rows, Rows) =
+        select.fetch_all(&mut *db).await?.into_iter().partition(|it: &(_, _)| it.1 == STRIPES);
+    let Some(row) = others.iter().find(|(_, size)| *size >= 0) else { return Ok(None) };
+    let blob =
+        Some(blobs::assemble(db, id, row, &owned).await?).filter(|it| !it.stripes.is_empty());
+    let has = |mark| others.iter().any(|it| it.1 == mark);
+    let is_taken_down = has(GRACE) && has(TAKEDOWN);
+    Ok(blob.map(|blob| FoundBlob { is_taken_down, ..FoundBlob::new(blob, has(GRACE)) }))
 }
 
 impl Txn {
