@@ -18,4 +18,5 @@
 
 **Open** (blank-1b). The third cause. Until it has run for `--delete-after`, such a node counts as missing in a rebuild, though `status` shows it sound. `--abandon-volumes` goes on, and still reads its slivers.
 A fix would note durably that the node had been found to lack nothing. That weakens a guard against losing blobs, so it needs tests of its own with disks that lie.
+Seed 6 of `real-delay` met it again on flash, in [a soak](../ci.md). That seed was not replayed, since its commit was not kept.
 `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` is expected to fail.

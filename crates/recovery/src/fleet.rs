@@ -33,6 +33,8 @@ pub struct NewFleet {
     pub presumed_retired: BTreeSet<String>,
     /// Those, and any others that had a share in the backup, which may be an earlier run's own work.
     in_doubt: BTreeSet<NodeId>,
+    /// Those of them whose identities have rotted, so that nothing suggests that they ever handed a slice over.
+    without_identity: BTreeSet<NodeId>,
     /// Before the switch, and with no slice for any [source](crate::retired::sources).
     found: Fleet,
     /// After it.
@@ -102,7 +104,8 @@ impl NewFleet {
             // One that only may have retired is not offered for erasing while it has a slice's only copy.
             let is_kept = needs_sources(volume)
                 || !member.leaving
-                || assignment.contents == Contents::Lacking && self.in_doubt.contains(&node);
+                || assignment.contents == Contents::Lacking && self.in_doubt.contains(&node)
+                || self.without_identity.contains(&node);
             if is_kept && assignment.holder != node {
                 assignment.previous_holders.insert(0, node);
             }
@@ -191,10 +194,9 @@ fn scanned(nodes: &Nodes, progress: &Progress) -> Vec<Scanned> {
     let highest = nodes.members().iter().map(own).max();
     let (finished, rebuild) = (nodes.finished(), nodes.fresh_rebuild());
     let scanned = |node: &Node| {
-        let is_lost = node.high_water_mark.epoch == Epoch(0);
         let is_missing = !node.is_informed(finished) && !node.was_scanned_by(rebuild);
         let mark = highest
-            .filter(|_| is_lost && is_missing && progress.lacks_nothing())
+            .filter(|_| node.has_lost_identity() && is_missing && progress.lacks_nothing())
             .unwrap_or(own(node));
         Scanned { disk: node.disk, mark }
     };
@@ -260,8 +262,9 @@ pub fn recover(
     let had_a_share = shares.filter(|(_, it)| it.most_shards > 0).map(|(it, _)| &it.profile.name);
     let names = BTreeSet::from_iter(had_a_share.chain(&presumed_retired));
     let is_in_doubt = |(_, it): &(_, &Node)| !it.has_retired && names.contains(&it.profile.name);
-    let in_doubt =
-        (0..).map(NodeId).zip(nodes.members()).filter(is_in_doubt).map(|it| it.0).collect();
+    let doubted = || (0..).map(NodeId).zip(nodes.members()).filter(is_in_doubt);
+    let in_doubt = doubted().map(|it| it.0).collect();
+    let without_identity = doubted().filter(|it| it.1.has_lost_identity()).map(|it| it.0).collect();
 
     let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
     fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);
@@ -287,6 +290,7 @@ pub fn recover(
         commit_number,
         presumed_retired,
         in_doubt,
+        without_identity,
         has_a_plan: plan.is_some(),
         holders: plan
             .map_or_else(|| fleet.committee.iter().map(holders).collect(), |it| it.holders),

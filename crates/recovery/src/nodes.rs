@@ -87,6 +87,11 @@ impl Node {
         self.memo.epoch >= finished || goes_by_mark && self.high_water_mark.epoch >= finished
     }
 
+    /// It then has only a checkpoint's mark, with no epoch.
+    pub fn has_lost_identity(&self) -> bool {
+        self.high_water_mark.epoch == Epoch(0)
+    }
+
     pub fn was_scanned_by(&self, rebuild: Option<LastRebuild>) -> bool {
         rebuild.is_some() && self.last_rebuild == rebuild
     }

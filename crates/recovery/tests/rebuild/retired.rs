@@ -5,7 +5,7 @@ use protocol::{
     Axis, Epoch, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume, fleet::Fleet,
 };
 use recovery::Consent;
-use store::{Sliver, Store, memory::MemoryDisk};
+use store::{Disk, Sliver, Store, memory::MemoryDisk};
 
 use crate::{
     archive::{Archive, blob_id, code, encoded, stripe_id},
@@ -276,6 +276,29 @@ async fn one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices
     // A backup that has its directory shows that the record would have its retirement.
     secrets::decide(&db, |fleet| fleet.members[0].leaving = false).await;
     assert!(!secrets::rebuilt(&db, &archive).await.members[0].leaving);
+}
+
+/// Another node has an older stripe of its slice, from before it handed that over.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_whose_identity_has_rotted_with_the_only_copy_of_a_sliver() {
+    let (disks, db) = ([0; 4].map(MemoryDisk::new), Scratch::sqlite());
+    let before = Archive::start_on(|node| disks[node].clone()).await;
+    let (older, newer) = (encoded(&sealed(), stripe_id(0, 0)), encoded(&sealed(), stripe_id(0, 1)));
+    before.put(older.iter().chain(&newer).cloned()).await;
+    let handed_over = older.into_iter().filter(|it| it.shard == Shard(0)).collect();
+    before.stores[1].put(handed_over, Purpose::Upload).await.unwrap();
+    go_on(&before.stores, 2);
+    let disks = disks.each_ref().map(MemoryDisk::copy);
+    for file in ["identity-0", "identity-1"] {
+        disks[0].open(file, false).unwrap().write(0, &[&[1; 4096]]).unwrap();
+    }
+    let archive = Archive::restart_on(|node| disks[node].clone()).await;
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert!(told.contains("retire --undo node-0"), "{told}");
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    let rotted = fleet.find("node-0").unwrap();
+    assert!(!fleet.has_retired(rotted), "it is offered for erasing");
+    assert!(fleet.assignments(stripe_id(0, 1).volume)[0].previous_holders.contains(&rotted));
 }
 
 /// Its retirement is older than the backup, which a rebuild without it has made.
