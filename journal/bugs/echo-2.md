@@ -20,6 +20,10 @@ A hidden version whose blob is gone ends the reach of its page, and the command 
 
 A coordinator that opens a ledger of 0.2.0 [sets it too](../dropping-0.2.0.md), as it does for one of version 12 that has none.
 
-**Left.** If the grace was lengthened before that, what 0.2.0 had forgotten by the shorter one is on no record. A rebuild with no backup knows nothing of versions that were written over 30 days ago.
+**If 0.2.0's grace had been lengthened,** what it forgot by the shorter one is on no record. But versions are forgotten in order, so none has gone since the oldest that is left, nor since the last command about the grace.
+The reach now ends at the earlier of those two. Only the last 20,000 events are searched for that command, since it is done in the transaction that opens the ledger. With more, it is taken to be just before them.
+Refusing every date before the upgrade would have been simpler, but would also refuse in clusters that never changed their grace.
 
-**Tests.** `an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace`, `neither_a_longer_grace_nor_a_rebuild_puts_a_forgotten_date_back_within_reach`, and [after-a-rebuild-undelete-since-brings-back-another-value.py](../../tests/regression/versions/after-a-rebuild-undelete-since-brings-back-another-value.py).
+**Left.** A rebuild with no backup knows nothing of versions that were written over 30 days ago.
+
+**Tests.** `an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace`, `and_what_was_beyond_a_grace_that_it_had_lengthened`, `neither_a_longer_grace_nor_a_rebuild_puts_a_forgotten_date_back_within_reach`, and [after-a-rebuild-undelete-since-brings-back-another-value.py](../../tests/regression/versions/after-a-rebuild-undelete-since-brings-back-another-value.py).

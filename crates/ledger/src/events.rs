@@ -245,6 +245,20 @@ impl Txn {
         insert_events(&mut self.db, row, now_ms);
     }
 
+    /// In the ledger's time. It searches only the latest events, and any before those may be one.
+    pub(crate) async fn last_possible_change_of_grace(&mut self) -> Result<Duration> {
+        let latest = sql!("SELECT at_ms, body FROM events ORDER BY id DESC LIMIT $1", SEARCHED);
+        for (nth, (ms, body)) in (1..).zip(self.db.query::<(i64, Vec<u8>)>(latest).await?) {
+            let Event { what, command, .. } = decode(&body)?;
+            let is_one =
+                what == EventKind::Command && command.is_some_and(|it| it.contains("grace"));
+            if is_one || nth == SEARCHED {
+                return Ok(Duration::from_millis(ms as u64));
+            }
+        }
+        Ok(Duration::ZERO)
+    }
+
     /// Forgets some that have expired. None is before `oldest`, which spares the search all the dead
     /// entries at the head of the index.
     pub fn forget_events(&mut self, oldest: EventCursor) {

@@ -28,7 +28,7 @@ impl Txn {
         }
         // Release 0.2.0 didn't record which hidden versions it had let go.
         if version < ClusterVersion::oldest() || !self.has_noted_forgotten().await? {
-            self.note_forgotten(last_used).await?;
+            self.note_forgotten_unrecorded(last_used).await?;
         }
         self.fleet_mut().widen_narrow_sets();
         self.raise_to_oldest_version().await

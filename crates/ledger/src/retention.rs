@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use protocol::{catalog::Retention, edits::Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::{Prefetch, Result, Txn, connection::SqlConnection, txn};
+use crate::{Prefetch, Result, Txn, connection::SqlConnection, sql::sql, txn};
 
 const DOCUMENT: &str = "retention";
 
@@ -118,6 +118,21 @@ impl Txn {
     /// Records that whatever was past its grace at that time may be gone.
     pub(crate) async fn note_forgotten(&mut self, at: Duration) -> Result<()> {
         let before = at.saturating_sub(self.keeping().await?.grace(at));
+        self.note_forgotten_before(before).await
+    }
+
+    /// The same for a ledger that has kept no such record, and may have had a shorter grace. Versions
+    /// are forgotten in order, so none has been since the oldest that is left.
+    pub(crate) async fn note_forgotten_unrecorded(&mut self, at: Duration) -> Result<()> {
+        let before = at.saturating_sub(self.keeping().await?.grace(at));
+        let changed = self.last_possible_change_of_grace().await?;
+        let oldest = sql!("SELECT hidden_ms FROM versions ORDER BY hidden_ms LIMIT 1");
+        let oldest = self.db.first(oldest).await?;
+        let oldest = oldest.map_or(at, |(ms,): (i64,)| Duration::from_millis(ms as u64));
+        self.note_forgotten_before(before.max(changed.min(oldest))).await
+    }
+
+    async fn note_forgotten_before(&mut self, before: Duration) -> Result<()> {
         let known: Forgotten = self.document(Forgotten::DOCUMENT).await?.unwrap_or_default();
         if before > known.before {
             self.set_short_document(Forgotten::DOCUMENT, &Forgotten { before });

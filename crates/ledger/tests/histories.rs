@@ -24,6 +24,7 @@ on_both_databases!(
     an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing,
     a_removal_by_0_2_0_is_undone_unless_it_may_have_been_a_pruning,
     an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace,
+    and_what_was_beyond_a_grace_that_it_had_lengthened,
     a_token_cannot_bury_a_version_under_its_own_history,
     a_purge_in_any_order_is_undone_with_the_last_value,
     after_two_removals_by_id_no_version_is_chosen_in_silence,
@@ -423,6 +424,31 @@ async fn an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace(db:
         let list = ListHidden { bucket, prefix: "".into(), after: None, now: None };
         let page = ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
         assert!(page.reach_seconds.is_some_and(|it| it < 3600), "{version}: {page:?}");
+        ledger.close().await;
+    }
+}
+
+async fn and_what_was_beyond_a_grace_that_it_had_lengthened(db: &Scratch) {
+    for is_lengthened in [false, true] {
+        let (ledger, bucket) = (open(db).await, format!("reels-{is_lengthened}"));
+        play(&Key::new(&ledger, &bucket).await, "ada", "0 1").await;
+        next_date().await;
+        next_date().await;
+        let command = (protocol::events::EventKind::Command, "retention --grace 604800s".into());
+        let as_0_2_0 = ledger.decide(move |txn| {
+            txn.record_command(is_lengthened.then_some(command));
+            txn.fleet_mut().version = protocol::ClusterVersion(11);
+            Ok(())
+        });
+        as_0_2_0.await.unwrap();
+        ledger.close().await;
+        db.execute("DELETE FROM versions; DELETE FROM documents WHERE name = 'forgotten'");
+
+        let ledger = open(db).await;
+        let (since, now) = (ledger.cache().commit_number(), ledger.cache().now());
+        let list = ListHidden { bucket, prefix: "".into(), after: None, now: None };
+        let page = ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
+        assert_eq!(page.reach_seconds.is_some(), is_lengthened, "{page:?}");
         ledger.close().await;
     }
 }

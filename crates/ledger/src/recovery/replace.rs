@@ -97,7 +97,10 @@ impl Remains {
         // Release 0.2.0 didn't record what it forgot. The wait for this rebuild must not count.
         let last_event = sql!("SELECT at_ms FROM events ORDER BY id DESC LIMIT 1");
         let ms = txn.db.first(last_event).await?.map_or(0, |(ms,): (i64,)| ms as u64);
-        txn.note_forgotten(Duration::from_millis(ms)).await?;
+        match txn.has_noted_forgotten().await? {
+            true => txn.note_forgotten(Duration::from_millis(ms)).await?,
+            false => txn.note_forgotten_unrecorded(Duration::from_millis(ms)).await?,
+        }
         txn.db.truncate(CLEARED);
         txn.forget_upload_charges();
         txn.count_again();
