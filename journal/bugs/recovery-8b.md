@@ -52,3 +52,16 @@ The first attempt asked the nodes for their lists of revocations. Its test faile
 So a revoked token works only on a gateway that has never seen the revocation, and has yet to hear the nodes. That is the case which no design could avoid, but for the second or two after a gateway was cut off, which any revocation takes.
 
 **Test.** `a_gateway_that_has_seen_a_revocation_keeps_it_and_a_new_one_asks_the_nodes`.
+
+## A command while too few nodes answer
+
+The check takes n − 2f shards of some volume, and a request waits a second for it. So a revoked token could give a command though some nodes would have shown the loss, if they were few or slow, and reached no coordinator.
+
+Now a command by a token first asks every holder, unless the gateway's check has passed. It waits up to 4 s, and has the ledger checked against the marks of whoever answers. One node is enough.
+A gateway that is in touch pays nothing. One that has started or been cut off in an emergency pays those seconds for each command.
+
+**Not built: taking only the join secret until the check has passed.** That would close the rest for commands. But `epoch advance --trust-ledger` with an admin's token is the documented way out when over 2f shards are gone and the coordinators have restarted, and that is just when the check can't pass.
+
+**Left** is the limit above: no node that has the revocation answers anybody.
+
+**Tests.** `one_node_is_enough_to_stop_its_command`, and `known_bug_a_revoked_token_gives_no_command_though_no_node_answers`, which is expected to fail.

@@ -220,6 +220,30 @@ impl Client {
         }
     }
 
+    /// Fails if the ledger lacks a mark of theirs, however few they are.
+    #[crate::boxed]
+    pub(crate) async fn check_marks_of_whoever_answers(&self) -> Result<()> {
+        let View { commit_number, fleet, .. } = &self.view()?;
+        if fleet.founded().is_none() {
+            return Ok(());
+        }
+        let (mut tallies, began) = (fleet.revocation_tallies(), Instant::now());
+        let nodes = BTreeSet::from_iter(tallies.iter().flat_map(|it| it.replicas()));
+        let ask = |node| async move { (node, self.marks_of(fleet, node, None, began).await) };
+        let mut calls = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
+        let mut marks = Marks::from_iter([*commit_number]);
+        while !tallies.iter().any(|it| it.is_enough())
+            && let Ok(Some((node, answer))) = timeout_at(began + GIVE_UP_AFTER, calls.next()).await
+        {
+            if let Ok(theirs) = answer {
+                marks.extend(theirs.marks.iter());
+                tallies.iter_mut().for_each(|it| it.count(node));
+            }
+        }
+        let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+        self.call(&CheckMarks { node_marks }).await.map(drop)
+    }
+
     /// From a round that begins after this call.
     #[crate::boxed]
     pub(crate) async fn collect_marks(&self, quorum: MarkQuorum) -> Result<CollectedMarks> {

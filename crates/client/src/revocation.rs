@@ -55,6 +55,15 @@ impl Client {
         }
     }
 
+    /// Before a token gives a command. Those must work with too few nodes for the check to pass, but any
+    /// one node that answers may show that the ledger has lost a revocation.
+    pub async fn check_ledger_for_command(&self) -> Result<()> {
+        match self.ledger_check.has_passed.load(Relaxed) {
+            true => Ok(()),
+            false => self.check_marks_of_whoever_answers().await,
+        }
+    }
+
     pub(crate) async fn keep_trying_check_of_ledger(&self) {
         let LedgerCheck { first_try, has_passed, .. } = &self.ledger_check;
         loop {

@@ -32,7 +32,7 @@ impl Guarded {
     }
 }
 
-pub trait Needs {
+pub trait Needs: Send {
     const RIGHT: Right;
 }
 
@@ -170,6 +170,9 @@ impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
         gateway.client.authenticate(token, &grant, connection)?;
         let bearer = Bearer { grant, token, gateway: gateway.clone(), right: PhantomData };
         bearer.open(R::RIGHT, Reach::Anywhere)?;
+        if matches!(R::RIGHT, Right::Operate | Right::Administer) && !parts.method.is_safe() {
+            client.check_ledger_for_command().await?;
+        }
         Ok(bearer)
     }
 }

@@ -109,12 +109,13 @@ async fn go_back_on<T>(
     lose: impl AsyncFnOnce(&[String]) -> T,
     then: impl AsyncFnOnce(&[String], T),
 ) {
-    go_back_with(4, db, keep, lose, then).await
+    go_back_with((4, 0), db, keep, lose, then).await
 }
 
-/// Each node has one shard, and one of those may fail.
+/// Each node has one shard, and one of those may fail. So many of them stop before `then`, those with the
+/// oldest marks first.
 async fn go_back_with<T>(
-    nodes: usize,
+    (nodes, stopped): (usize, usize),
     db: &Scratch,
     keep: impl AsyncFnOnce(&Client),
     lose: impl AsyncFnOnce(&[String]) -> T,
@@ -125,12 +126,15 @@ async fn go_back_with<T>(
     let _nodes = stop.clone().drop_guard();
     let (sleeper, other) = (open().await, open().await);
     let ((sleepers, awake), (others, running)) = (sleeper.run().await, other.run().await);
+    let mut started = vec![];
     for nth in 0..nodes {
         let (config, listener) =
             place_node(dir.path(), format!("node-{nth}"), others.clone()).await;
-        let node = Node::open(config, &SECRET.into(), network()).unwrap();
-        tokio::spawn(node.clone().run(listener, stop.clone()));
+        let (node, stop) =
+            (Node::open(config, &SECRET.into(), network()).unwrap(), stop.child_token());
+        let task = tokio::spawn(node.clone().run(listener, stop.clone()));
         node.wait_until_joined().await;
+        started.push((node, stop, task));
     }
     let client = Client::new(network(), &sleepers, 1 << 28);
     client.call(&ADVANCE).await.unwrap();
@@ -146,6 +150,12 @@ async fn go_back_with<T>(
     db.save_rows();
     let lost = lose(&others).await;
     pause(running).await;
+    started
+        .sort_by_cached_key(|(node, ..)| node.store().high_water_mark().map(|it| it.commit_number));
+    for (_, stop, task) in started.drain(..stopped) {
+        stop.cancel();
+        _ = task.await;
+    }
     db.put_rows_back();
     let (sleepers, _awake) = sleeper.run().await;
     then(&sleepers, lost).await;
@@ -330,7 +340,7 @@ async fn put_if_absent_on_both_histories(
         put(&client, Reference::Name(naming.into())).await
     };
     let lose = async |coordinators: &[String]| put_if_absent(coordinators).await.unwrap();
-    go_back_with(nodes, &db, make_bucket, lose, async |coordinators, _| {
+    go_back_with((nodes, 0), &db, make_bucket, lose, async |coordinators, _| {
         assert_noticed(put_if_absent(coordinators).await);
     })
     .await;
