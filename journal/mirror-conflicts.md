@@ -32,7 +32,7 @@ A new key costs nothing, and an overwrite at most one request once its event has
 ## Left
 
 - A key that fails holds up any other whose old bytes the original has only under that key, as any failure does. The run then exits with 75.
-- A deletion at the copy is undone, since that loses nothing, and a copy should mend itself.
+- A deletion at the copy was undone, since that loses no bytes. It [no longer is](bugs/mirror-undeletes.md).
 - An editor's new metadata or tags for the same bytes go if the original later replaces those bytes.
 - An editor who uses the mirror's token, and saves bytes that the original's key once had, is taken for a late mirror.
 - So is an editor who saves such bytes within the sites' difference of clocks after the original replaced them.

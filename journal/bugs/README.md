@@ -1010,3 +1010,4 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
 | [rotted-retired](rotted-retired.md) | fixed | a rebuild offers a node whose identity has rotted for erasing, with the only copy of some slivers |
+| [mirror-undeletes](mirror-undeletes.md) | fixed | a mirror undoes a deletion, or the removal of a tag, at the second site |

@@ -2,6 +2,7 @@
 //!
 //! A value of the copy is replaced, covered or removed only if the original has it, or has moved on from it.
 //! That protects an editor's work at the second site, and a value that the original has lost in a restore.
+//! Nor is anything added again that has been deleted at the copy since the original saved it.
 //! Whatever can't be shown, as when events have expired, counts as a conflict (journal/mirror-conflicts.md).
 
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use anyhow::{Result, ensure};
 use protocol::{
     ContentId, Grant, VersionId,
     catalog::Tags,
-    events::EventKind,
+    events::{Event, EventKind},
     fixity::Date,
     objects::{KeyVersion, ObjectDetails},
 };
@@ -36,6 +37,30 @@ pub struct Conflicts {
     /// Who put each version of the copy, and who last tagged it.
     writers: Past<Option<String>>,
     taggers: Past<Option<String>>,
+    /// How a key of the copy last lost some bytes, or a delete marker.
+    removals: Past<Removal>,
+    /// When the copy's bucket was made.
+    created: Date,
+}
+
+#[derive(Clone)]
+struct Removal {
+    at: Date,
+    by: Option<String>,
+    is_overwrite: bool,
+}
+
+impl Removal {
+    /// A lifecycle rule's is [no editor's work](super::expired).
+    fn of(key: &str, event: &Event) -> Option<(Subject, Removal)> {
+        let (id, is_overwrite) = match event.what {
+            EventKind::DeleteVersion => (event.id, false),
+            EventKind::Delete => (Some(event.id?), false),
+            _ => (Some(event.replaced?), true),
+        };
+        let by = Some(event.by.clone()?);
+        Some((Subject::of(key, id), Removal { at: event.at, by, is_overwrite }))
+    }
 }
 
 impl Conflicts {
@@ -68,6 +93,8 @@ impl Conflicts {
                 let version = it.version.filter(|_| it.what == EventKind::Tag)?;
                 Some((Subject::of(key, version), it.by.clone()))
             }),
+            removals: Past::new(Removal::of),
+            created: created.unwrap_or(EVER),
         })
     }
 
@@ -75,6 +102,32 @@ impl Conflicts {
     pub fn free_memory(&mut self) {
         self.displaced.forget();
         self.writers.forget();
+        self.removals.forget();
+    }
+
+    /// For a version of the original that the copy is to get. With no bytes it is a delete marker.
+    pub async fn check_addition(
+        &self,
+        sites: &Sites<'_>,
+        key: &str,
+        version: VersionId,
+        id: Option<ContentId>,
+    ) -> Result<()> {
+        let since = made(version).max(self.created);
+        let removal = self.removals.last(sites.copy(), Subject::of(key, id), since).await?;
+        let Some(removal) = removal.filter(|it| it.at > since) else { return Ok(()) };
+        // A mirror's deletion may come late, but only of what the original has once deleted too.
+        let is_a_mirrors = self.is_own(&removal.by)
+            && match id.filter(|_| !removal.is_overwrite) {
+                Some(id) => self.was_ever_displaced(sites, key, id).await?,
+                None => true,
+            };
+        ensure!(
+            is_a_mirrors,
+            "it has been deleted at the copy since the original saved it; \
+             mirror that back with --delete, or give --overwrite"
+        );
+        Ok(())
     }
 
     /// For a version of the copy that is to be replaced, covered or removed.
@@ -106,19 +159,24 @@ impl Conflicts {
         Ok(())
     }
 
-    /// For a version of the copy that is to get these. A tag that was removed there is no loss.
+    /// For a version of the copy that is to get these.
     pub async fn check_tags(
         &self,
         sites: &Sites<'_>,
         ObjectDetails { summary, attributes, .. }: &ObjectDetails,
         new: &Tags,
     ) -> Result<()> {
-        if attributes.tags.iter().all(|(name, value)| new.get(name) == Some(value)) {
+        if attributes.tags == *new {
             return Ok(());
         }
         let (key, version) = (&summary.key, summary.version);
         let tagger =
             self.taggers.last(sites.copy(), Subject::of(key, version), made(version)).await?;
+        // Otherwise it may lack a tag because somebody has removed that.
+        let only_adds = attributes.tags.iter().all(|(name, value)| new.get(name) == Some(value));
+        if only_adds && tagger.is_none() {
+            return Ok(());
+        }
         // The event of another's tagging may have expired, so the original must have one.
         let has_moved_on = tagger.is_none_or(|it| self.is_own(&it))
             && (self

@@ -250,6 +250,18 @@ impl KeyRun<'_> {
         for version in displaced.into_iter().filter_map(object) {
             conflicts.check_value(self.sites, original, version).await?;
         }
+        let is_lost = |id| copy.iter().filter_map(summary).any(|it| it.lost && it.id == id);
+        let marker = original.iter().rfind(|it| it.object.is_none());
+        let added = steps.iter().filter_map(|step| match step {
+            Step::Copy(ObjectDetails { summary, .. }) if !is_lost(summary.id) => {
+                Some((summary.version, Some(summary.id)))
+            }
+            Step::Delete => Some((marker?.version, None)),
+            _ => None,
+        });
+        for (version, id) in added.collect::<BTreeSet<_>>() {
+            conflicts.check_addition(self.sites, &self.job.key, version, id).await?;
+        }
         Ok(())
     }
 

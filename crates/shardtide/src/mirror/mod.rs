@@ -61,7 +61,7 @@ pub struct Command {
     /// Pass on the deletions that the original's events record, past ones too
     #[arg(long)]
     delete: bool,
-    /// Replace values and tags of the copy that the original has never had, such as an editor's there
+    /// Undo what has been saved, tagged or deleted at the copy, as by an editor there
     #[arg(long, conflicts_with = "follow")]
     overwrite: bool,
     /// Serve /metrics here, to anyone

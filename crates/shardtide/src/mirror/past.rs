@@ -12,7 +12,7 @@ use protocol::{
     fixity::Date,
 };
 use serde::Serialize;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{api::Api, bucket::Bucket};
 
@@ -43,11 +43,13 @@ struct Read<V> {
     seconds: u64,
     since: Date,
     to: Option<EventCursor>,
+    /// It has every event from before this moment.
+    as_of: Option<Instant>,
 }
 
 impl<V> Default for Read<V> {
     fn default() -> Read<V> {
-        Read { last: HashMap::new(), seconds: 0, since: Date(u64::MAX), to: None }
+        Read { last: HashMap::new(), seconds: 0, since: Date(u64::MAX), to: None, as_of: None }
     }
 }
 
@@ -75,8 +77,10 @@ impl<V: Clone> Past<V> {
         subject: Subject,
         since: Date,
     ) -> Result<Option<V>> {
+        let asked = Instant::now();
         let read = &mut *self.read.lock().await;
-        if read.to.is_some() {
+        // The keys that have waited for one request share the next.
+        if read.as_of.is_some_and(|it| it <= asked) {
             self.read_on(source, read, None).await?;
         }
         while !read.last.contains_key(&subject) && read.since > since {
@@ -110,12 +114,14 @@ impl<V: Clone> Past<V> {
         read: &mut Read<V>,
         mut within: Option<u64>,
     ) -> Result<Date> {
+        let began = Instant::now();
         loop {
             let page = bucket.events(api, prefix, read.to, within.take()).await?;
             let events = page.events.iter().map(|it| &it.event);
             read.last.extend(events.filter_map(|it| (self.pick)(it.key.as_ref()?, it)));
             read.to = Some(page.next);
             if !page.has_more {
+                read.as_of = Some(began);
                 return Ok(page.now);
             }
         }

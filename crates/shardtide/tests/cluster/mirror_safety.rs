@@ -50,6 +50,11 @@ fn nor_are_such_tags() {
     python("mirror_conflicts.py", "Tags");
 }
 
+#[test]
+fn nor_is_a_deletion_at_the_copy() {
+    python("mirror_conflicts.py", "Deletions");
+}
+
 macro_rules! random_histories {
     ($($kind:ident),*) => {
         mod random_histories {$(
@@ -126,7 +131,8 @@ remove('recent', current('recent'))",
     edit("remove('later', current('later'))");
     run().fails(1, "may have forgotten it");
     assert_eq!(keys(&to), ["deleted", "doubled", "overwritten", "pruned"]);
-    Ran::of(&mut mirror(&to, &from, "")).ok();
+    Ran::of(&mut mirror(&to, &from, "")).fails(1, "has been deleted at the copy");
+    Ran::of(&mut mirror(&to, &from, "--overwrite")).ok();
     run().ok();
     assert_eq!(objects(&from), objects(&to));
 }

@@ -332,7 +332,9 @@ class InStep(Sites):
         ORIGINAL.delete_object(**self.at("cut"), VersionId=self.put("cut", b"withdrawn"))
         self.assertIn("another date or ETag", self.mirror())
 
-    def test_the_follower_mends_what_is_deleted_from_the_copy(self):
+    def test_the_follower_mends_what_a_late_mirror_deletes_from_the_copy(self):
+        self.put("a", b"master")
+        ORIGINAL.delete_object(**self.at("a"))
         self.put("a", b"master")
         self.start("--follow")
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))

@@ -182,6 +182,69 @@ class Values(Conflicts):
         self.assertEqual(self.values(COPY), {"cut": b"master"})
 
 
+class Deletions(Conflicts):
+    def setUp(self):
+        super().setUp()
+        self.put("cut", b"draft")
+        self.mirror()
+
+    def assert_stays(self, values, *flags):
+        self.put("other", b"goes on")
+        self.mirror(*flags, code=1)
+        self.assertEqual(self.values(COPY), values | {"other": b"goes on"})
+        self.mirror("--overwrite", *flags)
+        self.assertEqual(self.values(COPY), self.values(ORIGINAL))
+        self.assertIn("Changes: 0.", self.mirror(*flags))
+
+    def test_an_editors_stays(self):
+        EDITOR.delete_object(**self.at("cut"))
+        self.assert_stays({})
+
+    def test_also_with_the_mirrors_token(self):
+        COPY.delete_object(**self.at("cut"))
+        self.assert_stays({})
+
+    def test_also_after_an_overwrite(self):
+        self.save("cut", b"master")
+        EDITOR.delete_object(**self.at("cut"))
+        self.assert_stays({})
+
+    def test_also_as_a_marker(self):
+        self.set_versioning(ORIGINAL, COPY)
+        EDITOR.delete_object(**self.at("cut"))
+        self.assert_stays({}, "--delete")
+
+    def test_so_does_the_removal_of_a_marker(self):
+        self.set_versioning(ORIGINAL, COPY)
+        ORIGINAL.delete_object(**self.at("cut"))
+        self.mirror("--delete")
+        marker = COPY.list_object_versions(Bucket=self.bucket)["DeleteMarkers"][0]["VersionId"]
+        EDITOR.delete_object(**self.at("cut"), VersionId=marker)
+        self.assert_stays({"cut": b"draft"}, "--delete")
+
+    def test_and_of_a_version(self):
+        self.set_versioning(ORIGINAL, COPY)
+        self.put("cut", b"master")
+        self.mirror()
+        EDITOR.delete_object(**self.at("cut"), VersionId=COPY.head_object(**self.at("cut"))["VersionId"])
+        self.assert_stays({"cut": b"draft"})
+
+    def test_what_the_original_saves_afterwards_is_copied(self):
+        for body in b"draft", b"master":
+            EDITOR.delete_object(**self.at("cut"))
+            time.sleep(1)
+            self.put("cut", body)
+            self.mirror()
+            self.assertEqual(self.values(COPY), {"cut": body})
+
+    def test_it_can_be_mirrored_back(self):
+        EDITOR.delete_object(**self.at("cut"))
+        back = "--endpoint", SECOND["gateways"][0], "--token", SECOND["token"], "--to-token", CLUSTER["token"]
+        self.mirror("--delete", *back, to=CLUSTER["gateways"][0])
+        self.assertIn("Changes: 0.", self.mirror())
+        self.assertEqual(self.values(ORIGINAL), {})
+
+
 class Tags(Conflicts):
     def setUp(self):
         super().setUp()
@@ -197,6 +260,15 @@ class Tags(Conflicts):
         self.assertEqual(self.tags(COPY), {"state": "approved"})
         self.mirror("--overwrite")
         self.assertEqual(self.tags(COPY), {"state": "graded"})
+
+    def test_so_does_the_removal_of_one(self):
+        EDITOR.delete_object_tagging(**self.at("cut"))
+        self.mirror(code=1)
+        self.assertEqual(self.tags(COPY), {})
+        self.mirror("--overwrite")
+        self.tag(ORIGINAL, state="ingested", reel="A")
+        self.mirror()
+        self.assertEqual(self.tags(COPY), self.tags(ORIGINAL))
 
     def test_also_once_the_events_have_expired(self):
         self.tag(EDITOR, state="approved")
