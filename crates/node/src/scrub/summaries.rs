@@ -6,7 +6,7 @@ use protocol::{
     RpcError,
     parity::{ExtentSummary, Summarize},
 };
-use store::Sliver;
+use store::{DiskKind, Sliver};
 
 use crate::{Node, watchdog::hung};
 
@@ -23,11 +23,16 @@ impl Node {
             return Err(hung());
         }
         let mut sums = BTreeMap::<_, (u64, _)>::new();
-        for slice in self.slices_of(volume) {
-            self.await_roots(slice).await?;
+        let all = self.slices_of(volume);
+        // On flash a stripe's slivers lie side by side in the log, and take one read between them.
+        let at_once = if self.store.kind() == DiskKind::Flash { all.len().max(1) } else { 1 };
+        for slices in all.chunks(at_once) {
+            for &slice in slices {
+                self.await_roots(slice).await?;
+            }
             let mut unread = stripes.clone();
             while !unread.is_empty() {
-                let step = self.read_quickly(&[slice], &mut unread).await?;
+                let step = self.read_quickly(slices, &mut unread).await?;
                 for Sliver { stripe, shard, axis, bytes } in step.sound {
                     let key = (stripe.id.number.extent(), shard, axis);
                     let (count, sum) = sums.entry(key).or_default();
