@@ -56,7 +56,7 @@ def case(site):
 
     wrong = []
     reboot("+3650d")
-    put = site.cli("put", draft, "--to", "s3://locked/", check=False)
+    put = site.cli("put", draft, "--to", "s3://locked/", "--retry-for", "30s", check=False)
     say("put --to exits with", put.returncode, put.stderr.strip())
     reboot("-1d")
     removal = site.cli("rm", "--all", master, token=guest, check=False)

@@ -19,7 +19,7 @@ admin.put_object_lock_configuration(Bucket="reels", ObjectLockConfiguration={
 machine = cluster.named("coordinator") + cluster.named("gateway")
 children = restart_at(cluster, machine, "+0" if CONTROL else "+3650d")
 time.sleep(8)
-put = cluster.run("put", cluster.file("draft", b"a draft"), "--to", "s3://reels/")
+put = cluster.run("put", cluster.file("draft", b"a draft"), "--to", "s3://reels/", "--retry-for", "30s")
 say("put --to exits with", put.returncode, put.stderr.strip())
 cluster.set_right(children, machine)
 if put.returncode:

@@ -7,7 +7,7 @@ import glob, os, sys, time
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../lib"))
 from base import CONTROL, say
-from rebuild_rig import Fleet, main, until
+from rebuild_rig import Fleet, main, rebuild_abandoning, until
 
 
 def sizes(fleet):
@@ -23,22 +23,21 @@ def flip(before, after, but=None):
                     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
 
 
-def case(folder):
+def shows(folder, spared):
     fleet = Fleet(folder, 4, 1, ["--shards", "4", "--tolerate", "1", "--stripe-size", "1MB", "--auto-epoch", "never"], ["--disk-kind", "flash"])
     data, before = os.urandom(900_000), sizes(fleet)
     id = fleet.put(data)
     time.sleep(0.3)
     after = sizes(fleet)
-    has_the_end = [it for it in after if data[-1000:] in open(it, "rb").read() and data[-400_000:-1000] in open(it, "rb").read()]
-    flip(before, after, but=has_the_end[0].split("/")[-2])
+    flip(before, after, but=spared)
     say("after the rot:", fleet.cli("fsck", check=False).stdout.splitlines()[0])
     before = sizes(fleet)
     until("a new certificate", lambda: fleet.put(data))
     until("fsck", lambda: say("uploaded again:", fleet.cli("fsck").stdout.strip()) or True)
     time.sleep(1)
-    after, backup = sizes(fleet), fleet.backup()
+    after = sizes(fleet)
     fleet.stop_all()
-    fleet.restore(backup)
+    fleet.restore()  # From a backup it would only catch up, with no scan.
     fleet.start_nodes(fleet.nodes)
     time.sleep(1)
     CONTROL or flip(before, after)
@@ -47,12 +46,14 @@ def case(folder):
     fleet.stop_all()
     fleet.start_nodes(fleet.nodes)
     if done.returncode:
-        until("a rebuild", lambda: not fleet.rebuild(fleet.nodes, "--abandon-fragments").returncode or time.sleep(2))
+        rebuild_abandoning(fleet, fleet.nodes)
     fleet.start_control()
     fleet.ready()
     time.sleep(10)
     say("the blob gets", (answer := fleet.get(id))[0], "and fsck says:", fleet.cli("fsck", check=False).stdout.splitlines()[0])
+    fleet.stop_all()
     return answer != (200, data)
 
 
-main(case)
+# The disks are encrypted, so nothing tells which node has the end.
+main(lambda folder: any(shows(f"{folder}/{nth}", f"node-{nth}") for nth in range(4)))

@@ -23,7 +23,9 @@ def case(folder):
         until("the gateway", fleet.status)
 
     if not CONTROL:
+        fleet.put(b"so that there is something to rebuild")
         fleet.stop_all()
+        fleet.restore()
         fleet.start_nodes(fleet.nodes)
         rebuild_abandoning(fleet, fleet.nodes)
         serve("first")

@@ -29,6 +29,9 @@ def case(folder):
         raise SetUp("the rehearsal failed")
     subprocess.run(["sqlite3", live, SKIP], check=True)
     fleet.restore(live)
+    # The rehearsal has fenced it.
+    if not CONTROL and fleet.rebuild(fleet.nodes).returncode:
+        raise SetUp("its own ledger couldn't be rebuilt")
     old = ["node-0", "node-1"]
     fleet.stop(*old)
     for name in old:

@@ -23,6 +23,9 @@ def case(folder):
         if fleet.rebuild(fleet.nodes).returncode:
             raise SetUp("the rehearsal failed")
         fleet.restore(live)
+        # The rehearsal has fenced it.
+        if fleet.rebuild(fleet.nodes).returncode:
+            raise SetUp("its own ledger couldn't be rebuilt")
         fleet.start_control()
         fleet.ready()
         fleet.put(os.urandom(100_000))

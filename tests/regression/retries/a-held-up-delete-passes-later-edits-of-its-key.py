@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A gateway's link to the coordinator holds three requests up, and their clients get 503. Each key is then edited through
+"""A gateway's link to the coordinator holds three requests up, and their clients get 503 or give up. Each key is then edited through
 another gateway, with success. The link recovers, and each request undoes that later edit:
 
 - the delete of a version undoes an `add` token's put of the same file, which was given that very version;
@@ -26,8 +26,10 @@ def put_xml(path, what, xml):
 
 
 def finish_put():
+    """Its answer waits for the ledger, so its client gives up."""
     slow.send(b"t")
-    return slow.getresponse()
+    time.sleep(5)
+    slow.close()
 
 
 isolate()
@@ -42,7 +44,7 @@ tagged = ["/reels/deleted", "/reels/replaced"]
 for path in tagged:
     a.must("PUT", path, b"a master")
 slow = send(a, "PUT", "/reels/replaced", b"a draf", {"content-length": "7"})
-held_up(link, lambda: a("DELETE", "/kept/cut", query={"versionId": version}), lambda: a("DELETE", "/reels/deleted"), finish_put)
+held_up(link, lambda: a("DELETE", "/kept/cut", query={"versionId": version}), lambda: finish_put() or a("DELETE", "/reels/deleted"))
 if CONTROL:
     link.heal()
     time.sleep(3)

@@ -19,5 +19,9 @@ while full() < 0.7:
     F.preload(*((1, 500_000) if CONTROL else (60, 1000)))
 time.sleep(4)
 fill = F.nodes()["a"]["fill"]
-say(f"with {len(F.blobs)} blobs the disk is {full():.0%} full, and status says {fill:.0%}")
-sys.exit(int(abs(fill - full()) > 0.05))
+# The record of edits passes, and no replacement needs room for it. It only makes the disk smaller.
+record = sum(512 * it.stat().st_blocks for it in os.scandir(F.data("a")) if it.name.startswith(("edits-", "spare")))
+disk = shutil.disk_usage(F.data("a"))
+rest = (disk.used - record) / (disk.total - record)
+say(f"with {len(F.blobs)} blobs the disk is {full():.0%} full, or {rest:.0%} without the record of edits, and status says {fill:.0%}")
+sys.exit(int(abs(fill - rest) > 0.02))
