@@ -96,8 +96,8 @@ class Plan:
         """The cores that a job is charged."""
         cost, half = self.cost(job), max(self.machine.cores // 2, 1)
         if job.suite.startswith("simulator/"):
-            # It is told to run so many seeds at once.
-            return min(max(math.ceil(cost.cpu_seconds / 120), 1), half)
+            # It is told to run so many seeds at once. The lane stands idle while a wide job waits for its cores.
+            return min(max(math.ceil(cost.cpu_seconds / 300), 1), half)
         if HUNDRED_NODES in job.name or BUSY_CHANGE in job.name:
             return 12
         used = cost.cpu_seconds / max(cost.seconds, 0.1)
@@ -200,7 +200,8 @@ class Schedule:
         elif conditions.pressure < SLIGHT_PRESSURE and not self.is_first_phase():
             real_time_room *= 4 / 3
         if lane == Lane.DISK:
-            if machine.has_fast_disk:
+            if machine.has_fast_disk and "judged::" not in job.name:
                 return not self.running[lane]
+            # With a thousand shards on one real disk they have the least slack of all, so they run by themselves.
             return not self.queues[Lane.TIMED] and self.taken(Lane.DISK, Lane.TIMED) == 0
         return not self.running[lane] or self.taken(Lane.DISK, Lane.TIMED) + weight <= real_time_room

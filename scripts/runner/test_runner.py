@@ -55,6 +55,9 @@ class Planning(unittest.TestCase):
             self.assertLessEqual(computed, min(spans[it][0] for it in jobs if is_judged(it)))
             on_disk = sorted(spans[it] for it in jobs if plan.lane(it) == Lane.DISK)
             self.assertTrue(all(on_disk[it][1] <= on_disk[it + 1][0] for it in range(len(on_disk) - 1)))
+            alone = [it for it in jobs if plan.lane(it) == Lane.DISK and "judged::" in it.name]
+            timed = max(spans[it][1] for it in jobs if plan.lane(it) == Lane.TIMED)
+            self.assertLessEqual(timed, min(spans[it][0] for it in alone))
 
     def test_stolen_time_counts_as_starvation(self):
         pressure = Pressure.between(Sample(0, 0, 0, 0, 0), Sample(10, 1, 2, 5000, 10000))
