@@ -1,6 +1,6 @@
 //! The availability map: which peers have which of the stripes that a pass is repairing.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{contact::Contact, missing::MissingSet, speeds::Delay};
+use super::{answers::Answers, contact::Contact, missing::MissingSet, speeds::Delay};
 use crate::{
     Node,
     help::IDLE_AFTER,
@@ -20,6 +20,9 @@ use crate::{
     volume::{Excused, Lost},
     watchdog::hung,
 };
+
+/// Fewer nodes than this soon have connections to each other, and it costs little to ask them all.
+pub const MANY_NODES: usize = 256;
 
 /// Inventory queries are answered from memory, so when no answer has come for this long the rest
 /// won't come.
@@ -44,6 +47,10 @@ pub struct AvailabilityMap {
     roster: Roster,
     asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
+    /// It takes answers from here, and adds those that it gets.
+    kept: Option<Arc<Answers>>,
+    /// The nodes whose answers it has taken from there.
+    answered_earlier: BTreeSet<NodeId>,
     /// The moving shards that are taken to be with their leavers, unasked.
     presumed_moving: ShardSet,
     /// Those of them that may yet find what they have said that they lack.
@@ -131,6 +138,8 @@ impl AvailabilityMap {
             roster,
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
+            kept: None,
+            answered_earlier: BTreeSet::new(),
             presumed_moving: ShardSet::default(),
             salvaging: BTreeSet::new(),
             queried_in: Duration::ZERO,
@@ -150,6 +159,23 @@ impl AvailabilityMap {
     /// While it is hurried, later queries hardly wait once at most so many shards are out of reach.
     pub fn do_without(&mut self, shards: usize) {
         self.spare = Some(shards);
+    }
+
+    /// Later queries ask only the nodes that have no answer among these.
+    pub fn go_by(&mut self, answers: Arc<Answers>) {
+        self.kept = Some(answers);
+    }
+
+    pub fn has_old_answers(&self) -> bool {
+        !self.answered_earlier.is_empty()
+    }
+
+    /// Later queries ask those nodes again.
+    pub fn drop_old_answers(&mut self) {
+        self.kept.take().inspect(|it| it.forget_all());
+        let old = std::mem::take(&mut self.answered_earlier);
+        self.sources.retain(|it| !old.contains(&it.node));
+        (self.answered, self.salvaging) = (&self.answered - &old, &self.salvaging - &old);
     }
 
     /// Later queries wait for everybody.
@@ -207,6 +233,12 @@ impl AvailabilityMap {
         self.asked.extend(&nodes);
         let (mut answers, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         for node in &nodes - &self.answered {
+            let kept = self.kept.as_ref().and_then(|it| it.of(node, &self.roster, &self.stripes));
+            if let Some(holdings) = kept.filter(|_| self.is_up(me, node)) {
+                self.answered_earlier.insert(node);
+                self.add_answer(node, holdings);
+                continue;
+            }
             let Some(address) = self.roster.addresses.get(node) else { continue };
             awaited
                 .extend((!self.is_hurried || self.roster.readable.contains(&node)).then_some(node));
@@ -242,16 +274,21 @@ impl AvailabilityMap {
             }
             let Ok(holdings) = answer else { continue };
             last = Instant::now();
-            self.answered.insert(node);
-            for holding in holdings {
-                match holding.is_salvaging {
-                    true => _ = self.salvaging.insert(node),
-                    false => self.add_source(node, holding),
-                }
-            }
+            self.kept.iter().for_each(|it| it.keep(node, &self.roster, &self.stripes, &holdings));
+            self.add_answer(node, holdings);
         }
         self.sort_sources();
         self.queried_in += began.elapsed();
+    }
+
+    fn add_answer(&mut self, node: NodeId, holdings: Vec<Holding>) {
+        self.answered.insert(node);
+        for holding in holdings {
+            match holding.is_salvaging {
+                true => _ = self.salvaging.insert(node),
+                false => self.add_source(node, holding),
+            }
+        }
     }
 
     /// Asks only about the shards that are moving, lacking, unreachable or `suspect`, and presumes
@@ -579,6 +616,10 @@ impl AvailabilityMap {
 
     pub fn peers(&self) -> usize {
         self.roster.addresses.nodes().len()
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.peers() >= MANY_NODES
     }
 
     pub fn healable_shards(&self) -> usize {

@@ -42,11 +42,11 @@ impl Brief {
         self.copy_until.is_some_and(|until| now >= until)
     }
 
-    /// The bound allows for the rebuild of f shards, and no more.
-    pub fn about_an_offer(&self, is_handoff: bool, over_f_move: bool, now: Instant) -> Offer {
+    /// A rebuild `is_too_dear` on full processors, or if over f shards move: the bound allows for no more.
+    pub fn about_an_offer(&self, is_handoff: bool, is_too_dear: bool, now: Instant) -> Offer {
         match self.is_overdue(now) {
             false => Offer::CopyInTime,
-            true if is_handoff && (!over_f_move || self.source_trickles) => Offer::Rebuild,
+            true if is_handoff && (!is_too_dear || self.source_trickles) => Offer::Rebuild,
             true => Offer::CopyToTheEnd,
         }
     }

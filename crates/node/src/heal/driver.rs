@@ -11,10 +11,10 @@ use super::{
     contact::{Contact, Describer},
     course::{Offer, Outcome},
     describe::describers,
-    grid::{MANY_NODES, query_for_sums},
+    grid::query_for_sums,
     missing::MissingSet,
-    pass::{PASS_FOR, Pass, RoleInChange},
-    strategy::{PAUSES, QUERIES_A_PASS},
+    pass::{Pass, RoleInChange},
+    strategy::{PASS_FOR, PAUSES, QUERIES_A_PASS},
 };
 use crate::{
     Node,
@@ -99,9 +99,10 @@ impl Pass<'_> {
 
     /// Decides about copies that are on offer, and says whether they are to be rebuilt instead.
     fn turn_down_offer(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
-        let over_f_move = availability.shards_moving() > self.code.tolerance();
+        let is_too_dear =
+            availability.shards_moving() > self.code.tolerance() || self.is_starved(availability);
         let is_handoff = self.is_handoff(availability, missing);
-        let offer = self.brief.about_an_offer(is_handoff, over_f_move, Instant::now());
+        let offer = self.brief.about_an_offer(is_handoff, is_too_dear, Instant::now());
         self.record(|it| {
             it.copied |= offer == Offer::CopyInTime;
             it.went_round |= offer == Offer::Rebuild;
@@ -141,9 +142,17 @@ impl Pass<'_> {
         let tried = availability.answered().clone();
         let asks_everyone = self.actions(&availability).ask_everyone;
         availability.do_without(self.code.tolerance());
+        // Only there does a failure name its suspects. And a full disk gives slivers up on its peers' word.
+        if availability.is_large()
+            && self.code.scheme() != Scheme::RedStuff
+            && !self.node.disk.condition().full
+        {
+            self.answers.forget_shards(&all.shards().collect());
+            availability.go_by(self.answers.clone());
+        }
         if asks_everyone {
             self.ask_everyone(&mut availability, all).await;
-        } else if self.brief.timetable.is_some() && availability.peers() < MANY_NODES {
+        } else if self.brief.timetable.is_some() && !availability.is_large() {
             // Otherwise each survivor meets a silent node by itself, one timeout after another.
             let (everyone, schedule) = (availability.everyone(), self.schedule(&availability));
             availability
@@ -151,7 +160,7 @@ impl Pass<'_> {
                 .await;
         } else {
             let suspect = missing.shards().chain(self.suspects.lock().iter()).collect();
-            match availability.peers() >= MANY_NODES {
+            match availability.is_large() {
                 true => {
                     let of = (self.code, self.volume);
                     query_for_sums(self.node, of, &mut availability, &missing, suspect).await
@@ -171,7 +180,8 @@ impl Pass<'_> {
                 self.try_copies(late, &mut missing).await;
             }
         }
-        let is_full = asks_everyone && self.node.disk.condition().full;
+        let is_full =
+            asks_everyone && self.node.disk.condition().full && !availability.has_old_answers();
         let excused = is_full.then(|| availability.excused(self.code, self.repair.epoch));
         self.found(Finding::Excused(excused.unwrap_or_default()));
         if is_full {
@@ -213,11 +223,12 @@ impl Pass<'_> {
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(availability))
             .await;
-        // Beyond f the failed nodes are needed, and no stripe is called lost in a hurry.
+        // Beyond f the failed nodes are needed, and no stripe is called lost in a hurry or on old answers.
         if availability.shards_out_of_reach() - availability.shards_cut_off() > f
             || !availability.lost(all.clone(), 2 * f).stripes.is_empty()
         {
             availability.slow_down();
+            availability.drop_old_answers();
         }
         // Those that were only slow to reach are back by now, and a previous holder may be among
         // them.

@@ -1,30 +1,32 @@
 //! The state of one attempt to repair all that a volume is missing, which every method of repair
 //! shares. The [driver](super::driver) chooses among those.
 
-use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, NodeId, Purpose, RpcError, Shard, ShardSet, StripeNumber, Volume,
+    Axis, Code, Epoch, NodeId, Purpose, RpcError, ShardSet, StripeNumber, Volume,
     to_coordinator::Joined, to_node::ScanPoint,
 };
 use store::Sliver;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
+    answers::Answers,
     availability::AvailabilityMap,
     contact::Describer,
     course::{Brief, Outcome},
     log::Repair,
     missing::MissingSet,
     scheduler::Reservation,
-    strategy::{self, Actions, COPY_TIMEOUT, State},
+    strategy::{self, Actions, COPY_TIMEOUT, PASS_FOR, State},
     timetable::Timetable,
 };
 use crate::{Node, helper_schedule::HelperSchedule, line::Turn};
-
-/// A pass starts nothing new after this long, since what it knows of its peers is getting old.
-pub const PASS_FOR: Duration = Duration::from_secs(30);
 
 /// Calls that take no longer than this leave none of the repair rate unused.
 const PATIENCE_WHEN_BEHIND: Duration = Duration::from_millis(250);
@@ -51,6 +53,8 @@ pub struct Pass<'a> {
     pub(super) suspects: Mutex<ShardSet>,
     /// The nodes that have left a call for symbols or sums unanswered.
     unanswering: Mutex<BTreeSet<NodeId>>,
+    /// With those of the last pass, if that was cut short.
+    pub(super) answers: Arc<Answers>,
 }
 
 /// What the roster says of this node.
@@ -81,7 +85,18 @@ impl<'a> Pass<'a> {
             shunned,
             suspects,
             unanswering,
+            answers: Arc::default(),
         }
+    }
+
+    /// What the next pass needn't ask again. After one that has run its course, peers have more to give.
+    pub fn answers_to_keep(&self) -> Arc<Answers> {
+        let Outcome { failed, put_off, .. } = self.outcome();
+        if failed || put_off { self.answers.clone() } else { Arc::default() }
+    }
+
+    pub fn knowing(self, answers: Arc<Answers>) -> Self {
+        Pass { answers, ..self }
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -109,6 +124,11 @@ impl<'a> Pass<'a> {
     /// read for more.
     pub fn can_do_without(&self, availability: &AvailabilityMap, nodes: &BTreeSet<NodeId>) -> bool {
         availability.shards_out_of_reach_without(nodes) <= self.code.tolerance()
+    }
+
+    /// Whether it may well be this node that is slow, where going round others would cost it many dials.
+    pub fn is_starved(&self, availability: &AvailabilityMap) -> bool {
+        availability.is_large() && self.node.pacer.are_processors_full()
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -171,10 +191,12 @@ impl<'a> Pass<'a> {
 
     pub fn shun(&self, survivor: NodeId) {
         self.shunned.lock().insert(survivor);
+        self.answers.forget_node(survivor);
     }
 
-    pub fn suspect(&self, shards: impl IntoIterator<Item = Shard>) {
-        self.suspects.lock().extend(shards);
+    pub fn suspect(&self, shards: ShardSet) {
+        self.suspects.lock().extend(shards.iter());
+        self.answers.forget_shards(&shards);
     }
 
     pub fn shunned(&self) -> BTreeSet<NodeId> {

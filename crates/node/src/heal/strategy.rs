@@ -7,6 +7,9 @@ use protocol::Scheme;
 /// The backoff between passes that make no progress, growing from the first to the second.
 pub const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
 
+/// A pass starts nothing new after this long, since what it knows of its peers is getting old.
+pub const PASS_FOR: Duration = Duration::from_secs(30);
+
 /// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
 /// queries, or the network would carry nothing but queries.
 pub const QUERIES_A_PASS: u32 = 8;

@@ -19,7 +19,7 @@ use tokio::{
 pub use self::speed::Speed;
 use self::{
     editors::EditorWatch,
-    speed::{Editors, LEAST_SLOWED, Outlook},
+    speed::{Editors, Outlook},
 };
 use crate::{Node, local_state::LocalState, scrub::TIME_TO_REPORT};
 
@@ -151,6 +151,15 @@ impl Pacer {
         self.plan.borrow().as_ref().map_or(Speed::Full, |it| it.speed(work, Instant::now()))
     }
 
+    pub fn are_processors_full(&self) -> bool {
+        self.editors.lock().are_processors_full()
+    }
+
+    #[cfg(test)]
+    pub fn fill_processors(&self) {
+        self.editors.lock().fill_processors();
+    }
+
     pub fn has_begun(&self, work: Work) -> bool {
         !matches!(self.speed(work), Speed::Wait(_))
     }
@@ -201,9 +210,7 @@ impl Node {
             }
         });
         let served = stats.read_bytes(Purpose::Download) + stats.written_bytes(Purpose::Upload);
-        let can_slow =
-            plan.as_ref().is_some_and(|it| it.to_heal.max(it.to_read_back) >= LEAST_SLOWED);
-        let editors = pacer.editors.lock().note(served, can_slow, made);
+        let editors = pacer.editors.lock().note(served, plan.is_some(), made);
         plan.iter_mut().for_each(|it| it.editors = editors);
         self.threads.set_behind(plan.as_ref().is_some_and(Plan::is_repair_behind));
         pacer.plan.send_replace(plan);

@@ -8,7 +8,7 @@ use protocol::fleet::Pace;
 const SPARE_PARTS: u32 = 5;
 
 /// Shorter work is only spread out. Slowing it too would pile it up at the end of the spread.
-pub const LEAST_SLOWED: Duration = Duration::from_secs(30);
+const LEAST_SLOWED: Duration = Duration::from_secs(30);
 
 /// What a node sees of the editors.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

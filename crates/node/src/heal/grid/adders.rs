@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use protocol::NodeId;
 
-/// Fewer nodes than this soon have connections to each other, and it costs little to ask them all.
-pub const MANY_NODES: usize = 256;
+use crate::heal::availability::MANY_NODES;
 
 /// Of one extent's sums for one survivor. Most of an archive's bytes are in larger ones, and take no
 /// transfer more.

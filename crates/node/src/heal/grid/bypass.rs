@@ -30,6 +30,9 @@ use crate::heal::{
 /// A survivor that takes longer to say whom it waits for is no judge of others.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+/// On full processors every peer seems late, and going round one only adds work. So it takes a far longer wait.
+const PATIENCE_WHEN_STARVED: Duration = Duration::from_secs(20);
+
 /// When a whole fleet is behind, more calls than this would take its clients' processors.
 const ASKED_A_LOOK: usize = 3;
 
@@ -173,7 +176,10 @@ impl<'a> Bypass<'a> {
     async fn look(&self) -> Vec<LatePeer> {
         let Bypass { pass, availability, .. } = self;
         let longest = self.calls.lock().iter().map(|it| it.began.elapsed()).max();
-        let Some(patience) = longest.and_then(|it| pass.patience_under(it)) else { return vec![] };
+        let least =
+            if pass.is_starved(availability) { PATIENCE_WHEN_STARVED } else { Duration::ZERO };
+        let patience = longest.filter(|&it| it >= least).and_then(|it| pass.patience_under(it));
+        let Some(patience) = patience.map(|it| it.max(least)) else { return vec![] };
         let _turn = pass.node.healing.looking.lock().await;
         let mut calls = self.calls.lock().clone();
         calls.retain(|it| it.began.elapsed() >= patience);

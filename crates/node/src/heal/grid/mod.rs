@@ -40,9 +40,7 @@ use self::{
     requests::Request,
     window::Window,
 };
-pub use self::{
-    adders::MANY_NODES, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED, terms::query_for_sums,
-};
+pub use self::{decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED, terms::query_for_sums};
 use super::{
     availability::{AvailabilityMap, Role},
     describe::PAGE,
@@ -232,7 +230,9 @@ impl Rebuild<'_> {
         let mut outcome = match request {
             Request::AddUp(calls) => self.add_up(calls).await,
             Request::Decode { stripe, wanted, lost, left_out } => {
-                self.decode(stripe, wanted, lost, left_out).await
+                // Its decoder doesn't say which of the answers has misled this node.
+                let outcome = self.decode(stripe, wanted, lost, left_out).await;
+                outcome.inspect_err(|_| pass.answers.forget_all())
             }
         };
         if outcome.is_err() && self.may_decode_here {
@@ -304,7 +304,7 @@ impl Rebuild<'_> {
             answers.push((adder, sums.len(), Ok(sums)));
         }
         let ask = async |(survivor, recipes): (_, Vec<_>)| {
-            let terms = Vec::from_iter(recipes.iter().flat_map(Recipe::inputs).map(|it| it.0));
+            let terms = ShardSet::from_iter(recipes.iter().flat_map(Recipe::inputs).map(|it| it.0));
             let (asked, helpers) = (recipes.len(), requests::helpers(&recipes));
             let bytes = requests::bytes(pass.code, requests::targets(&recipes));
             let sums = self.ask_for_sums(survivor, recipes);
@@ -312,8 +312,7 @@ impl Rebuild<'_> {
             else {
                 return (survivor, 0, Ok(vec![]));
             };
-            if sums.as_ref().map_or(0, Vec::len) < asked && self.availability.peers() >= MANY_NODES
-            {
+            if sums.as_ref().map_or(0, Vec::len) < asked && self.availability.is_large() {
                 pass.suspect(terms);
             }
             (survivor, asked, sums)
