@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use ledger::{Prefetch, StoredRow, Tail, Txn};
+use ledger::{Prefetch, Tail, Txn};
 use protocol::{
     Epoch, EventCursor, Moment, RpcError,
     edits::{
-        CopiedEdits, CopyEdits, CopyUnsaved, FindEdit, FoundEdit, GetUnsaved, Row, RowId, RowPage,
+        CopiedEdits, CopyEdits, CopyUnsaved, FindEdit, FoundEdit, GetUnsaved, RowId, RowPage,
         Unsaved,
     },
-    encoding,
     events::{FoundEvents, ListEvents},
     handed_edits::{FindRows, FoundRows},
+    ledger_row::LedgerRow,
 };
 
 use crate::{Coordinator, catalog::Reply};
@@ -20,10 +20,6 @@ use crate::{Coordinator, catalog::Reply};
 /// It covers every edit that had been answered when the transaction began.
 fn last_commit(txn: &Txn) -> Moment {
     Moment { commit_number: txn.commit_number(), epoch: txn.fleet().epoch }
-}
-
-fn has_an_unchecked_hold((_, row): &StoredRow) -> bool {
-    encoding::decode::<Row>(row).is_ok_and(|row| row.has_an_unchecked_hold())
 }
 
 impl Coordinator {
@@ -75,7 +71,7 @@ impl Coordinator {
         // A rebuild knows that such a hold was never answered by no node's having it.
         let instance = self.ledger.cache().instance();
         let is_checked = self.reconciler.lock().rollback_check.covers(instance);
-        if !is_checked && rows.iter().any(has_an_unchecked_hold) {
+        if !is_checked && rows.iter().any(LedgerRow::has_an_unchecked_hold) {
             return Err(RpcError::unavailable(
                 "this coordinator has not yet heard from enough nodes",
             ));
@@ -118,12 +114,17 @@ impl Coordinator {
         Ok(Ok(FoundEvents { unsaved: is_unsaved.then_some(moment), ..found }))
     }
 
-    fn sign_rows(&self, after: RowId, rows: Vec<StoredRow>) -> Result<Option<RowPage>, RpcError> {
+    fn sign_rows(
+        &self,
+        after: RowId,
+        rows: Vec<impl Into<LedgerRow>>,
+    ) -> Result<Option<RowPage>, RpcError> {
         if rows.is_empty() {
             return Ok(None);
         }
         let fleet = self.fleet();
         let (key, rebuilt) = (self.current_key(&fleet)?, fleet.history.last_rebuild());
-        Ok(RowPage::sign_under(key.as_deref(), &self.notary, fleet.cluster, rebuilt, after, rows))
+        let rows = Vec::from_iter(rows.into_iter().map(Into::into));
+        Ok(RowPage::sign_under(key.as_deref(), &self.notary, fleet.cluster, rebuilt, after, &rows))
     }
 }

@@ -1,13 +1,13 @@
 //! The newest rows of the record of edits, kept in memory.
 //!
-//! After a switch a thousand nodes each fetch the rows of the last minute or two. To select those again
-//! for each took the coordinators' processors, just when uploads needed them.
+//! After a switch a thousand nodes each fetch the rows of the last minute or two. To select and decode
+//! those again for each took the coordinators' processors, just when uploads needed them.
 
 use std::collections::VecDeque;
 
 use ledger::StoredRow;
 use parking_lot::Mutex;
-use protocol::edits::RowId;
+use protocol::{edits::RowId, ledger_row::LedgerRow};
 
 /// Minutes of the busiest archive's rows. A holder fetches at least once in 100 s.
 const MOST_BYTES: usize = 16 << 20;
@@ -17,7 +17,7 @@ const PAGE_ROWS: usize = 2048;
 const PAGE_BYTES: usize = 512 << 10;
 
 /// An ID before which all rows have expired, the newest row's, and a page of rows.
-pub type Page = (RowId, RowId, Vec<StoredRow>);
+pub type Page<Row> = (RowId, RowId, Vec<Row>);
 
 /// `K` changes whenever rows may have been put between others.
 pub struct RecentRows<K>(Mutex<Option<Span<K>>>);
@@ -26,17 +26,17 @@ pub struct RecentRows<K>(Mutex<Option<Span<K>>>);
 struct Span<K> {
     key: K,
     after: RowId,
-    rows: VecDeque<StoredRow>,
+    rows: VecDeque<LedgerRow>,
     bytes: usize,
 }
 
 impl<K> Span<K> {
     fn last(&self) -> RowId {
-        self.rows[self.rows.len() - 1].0
+        self.rows[self.rows.len() - 1].id
     }
 
     fn before_last(&self) -> RowId {
-        self.rows.len().checked_sub(2).map_or(self.after, |at| self.rows[at].0)
+        self.rows.len().checked_sub(2).map_or(self.after, |at| self.rows[at].id)
     }
 }
 
@@ -47,17 +47,21 @@ impl<K: Copy + PartialEq> RecentRows<K> {
 
     /// Gives what `select(after)` would. The ledger is asked every time, and must still have the last
     /// row that is kept. One that has gone back would lack it.
-    pub async fn page<E, F: Future<Output = Result<Page, E>>>(
+    pub async fn page<E, F: Future<Output = Result<Page<StoredRow>, E>>>(
         &self,
         key: K,
         after: RowId,
         select: impl Fn(RowId) -> F,
-    ) -> Result<Page, E> {
+    ) -> Result<Page<LedgerRow>, E> {
+        let select = async |after| {
+            let (oldest, newest, rows) = select(after).await?;
+            Ok((oldest, newest, Vec::from_iter(rows.into_iter().map(LedgerRow::from))))
+        };
         if let Some((mut rows, from, last)) = self.known(key, after) {
             let (oldest, newest, more) = select(from).await?;
-            if more.first().is_some_and(|it| it.0 == last) && oldest <= rows[0].0 {
+            if more.first().is_some_and(|it| it.id == last) && oldest <= rows[0].id {
                 self.note(key, from, newest, &more);
-                if rows[rows.len() - 1].0 == last {
+                if rows[rows.len() - 1].id == last {
                     rows = first_page(rows.into_iter().chain(more.into_iter().skip(1)));
                 }
                 return Ok((oldest, newest, rows));
@@ -70,30 +74,30 @@ impl<K: Copy + PartialEq> RecentRows<K> {
     }
 
     /// A page of the rows after this one, if it has any, and the IDs of the last two that it keeps.
-    fn known(&self, key: K, after: RowId) -> Option<(Vec<StoredRow>, RowId, RowId)> {
+    fn known(&self, key: K, after: RowId) -> Option<(Vec<LedgerRow>, RowId, RowId)> {
         let span = self.0.lock();
         let span =
             span.as_ref().filter(|it| it.key == key && (it.after..it.last()).contains(&after))?;
-        let rows = span.rows.range(span.rows.partition_point(|it| it.0 <= after)..);
+        let rows = span.rows.range(span.rows.partition_point(|it| it.id <= after)..);
         Some((first_page(rows.cloned()), span.before_last(), span.last()))
     }
 
     /// Joins rows to those that it keeps, if they have one in common. Or they take their place, if they
     /// are the newest.
-    fn note(&self, key: K, after: RowId, newest: RowId, rows: &[StoredRow]) {
-        let Some(&(last, _)) = rows.last() else { return };
-        let size = |rows: &[StoredRow]| rows.iter().map(|it| it.1.len()).sum::<usize>();
-        let place = |id| rows.binary_search_by_key(&id, |it| it.0).ok();
+    fn note(&self, key: K, after: RowId, newest: RowId, rows: &[LedgerRow]) {
+        let Some(last) = rows.last().map(|it| it.id) else { return };
+        let size = |rows: &[LedgerRow]| rows.iter().map(|it| it.bytes().len()).sum::<usize>();
+        let place = |id| rows.binary_search_by_key(&id, |it| it.id).ok();
         let mut kept = self.0.lock();
         match kept.as_mut().filter(|it| it.key == key) {
-            Some(span) if span.rows.binary_search_by_key(&last, |it| it.0).is_ok() => {
-                if let Some(at) = place(span.rows[0].0).filter(|_| after < span.after) {
+            Some(span) if span.rows.binary_search_by_key(&last, |it| it.id).is_ok() => {
+                if let Some(at) = place(span.rows[0].id).filter(|_| after < span.after) {
                     rows[..at].iter().rev().for_each(|it| span.rows.push_front(it.clone()));
                     (span.after, span.bytes) = (after, span.bytes + size(&rows[..at]));
                 }
             }
             Some(span) if place(span.last()).is_some() => {
-                let new = &rows[rows.partition_point(|it| it.0 <= span.last())..];
+                let new = &rows[rows.partition_point(|it| it.id <= span.last())..];
                 span.rows.extend(new.iter().cloned());
                 span.bytes += size(new);
             }
@@ -104,17 +108,17 @@ impl<K: Copy + PartialEq> RecentRows<K> {
         }
         while let Some(span) = kept.as_mut().filter(|it| it.bytes > MOST_BYTES && it.rows.len() > 1)
         {
-            let (id, row) = span.rows.pop_front().expect("it has some");
-            (span.after, span.bytes) = (id, span.bytes - row.len());
+            let row = span.rows.pop_front().expect("it has some");
+            (span.after, span.bytes) = (row.id, span.bytes - row.bytes().len());
         }
     }
 }
 
-fn first_page(rows: impl Iterator<Item = StoredRow>) -> Vec<StoredRow> {
+fn first_page(rows: impl Iterator<Item = LedgerRow>) -> Vec<LedgerRow> {
     let mut bytes = 0;
-    let fits = |it: &StoredRow| {
-        bytes += it.1.len();
-        bytes - it.1.len() < PAGE_BYTES
+    let fits = |it: &LedgerRow| {
+        bytes += it.bytes().len();
+        bytes - it.bytes().len() < PAGE_BYTES
     };
     rows.take(PAGE_ROWS).take_while(fits).collect()
 }
@@ -132,11 +136,16 @@ mod tests {
         RowId(number.to_be_bytes())
     }
 
+    fn stored((oldest, newest, rows): Page<LedgerRow>) -> Page<StoredRow> {
+        (oldest, newest, rows.iter().map(|it| (it.id, it.bytes().to_vec())).collect())
+    }
+
     /// Checks a page against the table's own, and gives how many rows were selected for it.
     fn fetch(recent: &RecentRows<u32>, key: u32, table: &[StoredRow], after: RowId) -> usize {
         let page = |after| {
             let rows = &table[table.partition_point(|it| it.0 <= after)..];
-            (id(0), table.last().map_or(id(0), |it| it.0), first_page(rows.iter().cloned()))
+            let rows = first_page(rows.iter().cloned().map(LedgerRow::from));
+            stored((id(0), table.last().map_or(id(0), |it| it.0), rows))
         };
         let selected = Cell::new(0);
         let select = |after| {
@@ -144,7 +153,9 @@ mod tests {
             selected.set(selected.get() + page.2.len());
             ready(Ok::<_, ()>(page))
         };
-        assert!(recent.page(key, after, select).now_or_never() == Some(Ok(page(after))));
+        assert!(
+            recent.page(key, after, select).now_or_never().unwrap().map(stored) == Ok(page(after))
+        );
         selected.get()
     }
 
@@ -160,6 +171,20 @@ mod tests {
             }
         }
         assert!(selected < 100_000, "{selected} of the two million that they got");
+    }
+
+    #[test]
+    fn holders_share_each_row_and_so_what_has_been_decoded_of_it() {
+        let recent = RecentRows::new();
+        let table = Vec::from_iter((1..10).map(|it| (id(it), vec![1])));
+        let select = |after| {
+            let rows = table.iter().filter(|it| it.0 > after).cloned().collect();
+            ready(Ok::<_, ()>((id(0), id(9), rows)))
+        };
+        let pages =
+            [0, 4].map(|it| recent.page(0, id(it), select).now_or_never().unwrap().unwrap().2);
+        let places = |rows: &[LedgerRow]| Vec::from_iter(rows.iter().map(|it| it.bytes().as_ptr()));
+        assert_eq!(places(&pages[0][4..]), places(&pages[1]));
     }
 
     #[test]

@@ -27,6 +27,7 @@ use crate::{
     fixity::Date,
     fleet::{Profile, Setting},
     keys::{DataKey, DataKeys, MissingKey},
+    ledger_row::LedgerRow,
     snapshot::{Piece, Snapshot},
 };
 
@@ -151,7 +152,7 @@ pub struct Row {
     /// without. The pages that showed that go as their nodes are replaced.
     #[serde(default)]
     pub found_late: Vec<Range<RowId>>,
-    /// The [`Fleet`](crate::fleet::Fleet) just after a switch or a detour. Nodes decode every row, and have no use for this.
+    /// The [`Fleet`](crate::fleet::Fleet) just after a switch or a detour, encoded and deflated.
     #[serde(default)]
     pub fleet: Option<bytes::Bytes>,
     /// The memos hear of that a heartbeat later, when the leavers may have been unplugged.
@@ -472,7 +473,8 @@ impl RowPage {
         after: RowId,
         rows: Vec<(RowId, Vec<u8>)>,
     ) -> Option<RowPage> {
-        RowPage::sign_under(None, notary, cluster, rebuilt, after, rows)
+        let rows = Vec::from_iter(rows.into_iter().map(LedgerRow::from));
+        RowPage::sign_under(None, notary, cluster, rebuilt, after, &rows)
     }
 
     /// The same, and encrypts them if it is given a key.
@@ -482,14 +484,13 @@ impl RowPage {
         cluster: ClusterId,
         rebuilt: CommitNumber,
         after: RowId,
-        rows: Vec<(RowId, Vec<u8>)>,
+        rows: &[LedgerRow],
     ) -> Option<RowPage> {
-        let through = rows.last()?.0;
-        let (mut rows, mut encryption) = (Vec::from_iter(rows.into_iter().map(|it| it.1)), None);
-        if let Some(data_key) = data_key {
-            let (all, how) = encrypted_rows::encrypt(rows, data_key);
-            (rows, encryption) = (vec![all], Some(how));
-        }
+        let through = rows.last()?.id;
+        let (rows, encryption) = match data_key.map(|key| encrypted_rows::encrypt(rows, key)) {
+            Some((all, how)) => (vec![all], Some(how)),
+            None => (rows.iter().map(|it| it.bytes().to_vec()).collect(), None),
+        };
         let (key, signs_bounds) = (notary.public_key(), data_key.is_some());
         let (signature, newest_stored) = (vec![], None);
         let page = RowPage {
@@ -670,10 +671,10 @@ mod tests {
         let ring = crate::keys::LedgerKeys::default().complete(&secrets).unwrap().unwrap();
         let (keys, trusted) = (DataKeys::of(&ring, &secrets), [notary.public_key()]);
         let plain = [b"dailies/reel-4.mov".to_vec(), vec![]];
-        let rows = Vec::from_iter(plain.iter().map(|it| (RowId::MAX, it.clone())));
+        let rows = Vec::from_iter(plain.iter().map(|it| (RowId::MAX, it.clone()).into()));
         let (key, rebuilt) = (keys.iter().next().unwrap(), CommitNumber(0));
         let page =
-            RowPage::sign_under(Some(key), &notary, cluster, rebuilt, RowId::default(), rows)
+            RowPage::sign_under(Some(key), &notary, cluster, rebuilt, RowId::default(), &rows)
                 .unwrap();
         assert!(crate::encoding::encode(&page).windows(7).all(|it| it != b"dailies"));
         assert_eq!(*page.plain_rows(&keys).unwrap(), plain);

@@ -3,11 +3,12 @@
 //! Its rows become one: `salt ‖ ciphertext of the rows ‖ tag`.
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use serde_bytes::{ByteBuf, Bytes};
 
 use crate::{
     ContentId, encoding,
     keys::{DataKey, KeyId},
+    ledger_row::LedgerRow,
     removals,
 };
 
@@ -22,11 +23,13 @@ pub struct Encryption {
     pub removed: Option<Vec<ContentId>>,
 }
 
-pub fn encrypt(rows: Vec<Vec<u8>>, key: &DataKey) -> (Vec<u8>, Encryption) {
-    let disguised =
-        |ids: Vec<_>| ids.into_iter().map(|it| removals::disguise(it, Some(key))).collect();
-    let removed = removals::removed_in(&rows).map(disguised);
-    let mut bytes = encoding::encode(&Vec::from_iter(rows.into_iter().map(ByteBuf::from)));
+pub fn encrypt(rows: &[LedgerRow], key: &DataKey) -> (Vec<u8>, Encryption) {
+    let removed = rows.iter().try_fold(vec![], |mut all, row| {
+        all.extend(row.removed()?.iter().map(|&it| removals::disguise(it, Some(key))));
+        Some(all)
+    });
+    let mut bytes = Vec::with_capacity(rows.iter().map(|it| it.bytes().len() + 4).sum());
+    encoding::append(&Vec::from_iter(rows.iter().map(|it| Bytes::new(it.bytes()))), &mut bytes);
     let salt = key.salt(&bytes);
     let tag = key.cipher(PURPOSE, &salt).encrypt(0, &mut bytes);
     ([&salt[..], &bytes, &tag].concat(), Encryption { key: key.id(), removed })

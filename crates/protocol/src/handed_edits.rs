@@ -72,8 +72,8 @@ mod tests {
             (Notary::new(&Secret([1; 32])), ClusterId([2; 16]), CommitNumber(7));
         let (key, id) = (DataKey::new([3; 32], Default::default()), |byte| RowId([byte; 16]));
         let sign = |key, notary, term, through| {
-            let rows = vec![(id(through), crate::encoding::encode(&()))];
-            RowPage::sign_under(key, notary, cluster, term, id(2), rows).unwrap()
+            let rows = [(id(through), crate::encoding::encode(&())).into()];
+            RowPage::sign_under(key, notary, cluster, term, id(2), &rows).unwrap()
         };
         let altered = |mut page: RowPage, alter: fn(&mut RowPage)| {
             alter(&mut page);

@@ -98,12 +98,16 @@ pub fn disguise(id: ContentId, key: Option<&DataKey>) -> ContentId {
 }
 
 /// `None` if some row can't be read.
-pub(crate) fn removed_in(rows: &[Vec<u8>]) -> Option<Vec<ContentId>> {
+fn removed_in(rows: &[Vec<u8>]) -> Option<Vec<ContentId>> {
     let mut removed = vec![];
     for row in rows {
-        removed.extend(decode::<Row>(row).ok()?.events.iter().filter_map(removed_by));
+        removed.extend(removed_by_row(&decode(row).ok()?));
     }
     Some(removed)
+}
+
+pub(crate) fn removed_by_row(row: &Row) -> impl Iterator<Item = ContentId> {
+    row.events.iter().filter_map(removed_by)
 }
 
 fn removed_by(event: &Event) -> Option<ContentId> {
