@@ -12,7 +12,7 @@ use protocol::{
 };
 use sqlx::{AssertSqlSafe, query, query_as, query_scalar};
 
-use crate::{Prefetch, Reader, Result, Txn, decode, encode, sql::sql};
+use crate::{Prefetch, Reader, Result, Txn, decode, encode, sql::sql, switch_row::deflate_fleet};
 
 const KEPT_FOR: Duration = PROMISED_FOR.saturating_add(Duration::from_secs(24 * 3600));
 
@@ -207,7 +207,7 @@ impl Txn {
             && (self.outcomes.is_some() || ends_a_catch_up)
         {
             let previous = self.newest_edit().await?.unwrap_or_default();
-            let (fleet, version) = (Some(encode(new).into()), new.version);
+            let (fleet, version) = (Some(deflate_fleet(new)), new.version);
             self.insert_row(Row { fleet, version, ..row_after(previous, self.date_of_rows()) })
                 .await?;
         }

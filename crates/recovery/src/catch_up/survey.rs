@@ -8,7 +8,6 @@ use ledger::Remains;
 use protocol::{
     ClusterVersion, CommitNumber, NodeId, Slice,
     edits::Row,
-    encoding,
     fleet::{Finish, Fleet, Member},
     report::NodeState,
     to_node::Allegiance,
@@ -136,7 +135,7 @@ impl Survey {
         };
         conflicts::each_row(remains, vouched, visit).await?;
         for switch in switches {
-            let mut other: Fleet = encoding::decode(&switch)?;
+            let mut other = ledger::inflate_fleet(&switch)?;
             is_across_a_scan |= other.history.last_scan() != scanned;
             if other.committee_version() > self.fleet.committee_version() {
                 std::mem::swap(&mut other, &mut self.fleet);
