@@ -68,6 +68,13 @@ impl ReadLeases {
         self.is_running.load(Relaxed)
     }
 
+    /// For a new epoch, which the lease doesn't serve.
+    pub fn renew_if_running(&self) {
+        if self.is_running() {
+            self.is_due.notify_waiters();
+        }
+    }
+
     pub fn note(&self, event: LeaseEvent) {
         self.counts[event as usize].fetch_add(1, Relaxed);
     }

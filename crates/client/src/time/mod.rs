@@ -5,7 +5,7 @@
 mod date;
 mod date_vote;
 pub mod ledger_clock;
-mod machines;
+pub mod machines;
 mod node_clock;
 pub mod pause_vote;
 pub mod pauses;
