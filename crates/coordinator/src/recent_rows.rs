@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use ledger::StoredRow;
 use parking_lot::Mutex;
-use protocol::{edits::RowId, ledger_row::LedgerRow};
+use protocol::{edits::RowId, encoding, ledger_row::LedgerRow};
+use serde::{Deserialize, Serialize};
 
 /// Minutes of the busiest archive's rows. A holder fetches at least once in 100 s.
 const MOST_BYTES: usize = 16 << 20;
@@ -58,10 +59,14 @@ impl<K: Copy + PartialEq> RecentRows<K> {
             Ok((oldest, newest, Vec::from_iter(rows.into_iter().map(LedgerRow::from))))
         };
         if let Some((mut rows, from, last)) = self.known(key, after) {
-            let (oldest, newest, more) = select(from).await?;
-            if more.first().is_some_and(|it| it.id == last) && oldest <= rows[0].id {
+            let (oldest, newest, mut more) = select(last.id).await?;
+            // The last row itself isn't selected again: it may be a switch's, which is long.
+            let goes_on_from = more.first().map_or(Some(newest), previous_of);
+            if goes_on_from == Some(last.id) && oldest <= rows[0].id {
+                let ends_with_last = rows[rows.len() - 1].id == last.id;
+                more.insert(0, last);
                 self.note(key, from, newest, &more);
-                if rows[rows.len() - 1].id == last {
+                if ends_with_last {
                     rows = first_page(rows.into_iter().chain(more.into_iter().skip(1)));
                 }
                 return Ok((oldest, newest, rows));
@@ -73,13 +78,13 @@ impl<K: Copy + PartialEq> RecentRows<K> {
         Ok((oldest, newest, rows))
     }
 
-    /// A page of the rows after this one, if it has any, and the IDs of the last two that it keeps.
-    fn known(&self, key: K, after: RowId) -> Option<(Vec<LedgerRow>, RowId, RowId)> {
+    /// A page of the rows after this one, if it has any. And the last that it keeps, with the ID before.
+    fn known(&self, key: K, after: RowId) -> Option<(Vec<LedgerRow>, RowId, LedgerRow)> {
         let span = self.0.lock();
         let span =
             span.as_ref().filter(|it| it.key == key && (it.after..it.last()).contains(&after))?;
         let rows = span.rows.range(span.rows.partition_point(|it| it.id <= after)..);
-        Some((first_page(rows.cloned()), span.before_last(), span.last()))
+        Some((first_page(rows.cloned()), span.before_last(), span.rows.back()?.clone()))
     }
 
     /// Joins rows to those that it keeps, if they have one in common. Or they take their place, if they
@@ -114,6 +119,17 @@ impl<K: Copy + PartialEq> RecentRows<K> {
     }
 }
 
+/// The first fields of a [`Row`](protocol::edits::Row).
+#[derive(Serialize, Deserialize)]
+struct RowHead {
+    id: RowId,
+    previous: RowId,
+}
+
+fn previous_of(row: &LedgerRow) -> Option<RowId> {
+    encoding::decode::<RowHead>(row.bytes()).ok().map(|it| it.previous)
+}
+
 fn first_page(rows: impl Iterator<Item = LedgerRow>) -> Vec<LedgerRow> {
     let mut bytes = 0;
     let fits = |it: &LedgerRow| {
@@ -134,6 +150,17 @@ mod tests {
 
     fn id(number: u128) -> RowId {
         RowId(number.to_be_bytes())
+    }
+
+    fn push(table: &mut Vec<StoredRow>, number: u128, padding: usize) {
+        let head = RowHead { id: id(number), previous: table.last().map_or(id(0), |it| it.0) };
+        table.push((head.id, [encoding::encode(&head), vec![3; padding]].concat()));
+    }
+
+    fn table_of(rows: u128) -> Vec<StoredRow> {
+        let mut table = vec![];
+        (1..=rows).for_each(|it| push(&mut table, it, 0));
+        table
     }
 
     fn stored((oldest, newest, rows): Page<LedgerRow>) -> Page<StoredRow> {
@@ -162,9 +189,9 @@ mod tests {
     #[test]
     fn a_thousand_holders_have_few_rows_selected_for_them() {
         let (recent, mut random) = (RecentRows::new(), StdRng::seed_from_u64(1));
-        let (mut table, mut selected) = (Vec::from_iter((1..3000).map(|it| (id(it), vec![1]))), 0);
+        let (mut table, mut selected) = (table_of(2999), 0);
         for new in 3000..4000 {
-            table.push((id(new), vec![1]));
+            push(&mut table, new, 0);
             let after = random.random_range(0..3000);
             for after in (after..new).step_by(PAGE_ROWS) {
                 selected += fetch(&recent, 0, &table, id(after));
@@ -174,9 +201,17 @@ mod tests {
     }
 
     #[test]
+    fn no_row_is_selected_twice() {
+        let (recent, mut table) = (RecentRows::new(), table_of(9));
+        assert_eq!([0, 4].map(|after| fetch(&recent, 0, &table, id(after))), [9, 0]);
+        push(&mut table, 10, 0);
+        assert_eq!([0, 4].map(|after| fetch(&recent, 0, &table, id(after))), [1, 0]);
+    }
+
+    #[test]
     fn holders_share_each_row_and_so_what_has_been_decoded_of_it() {
         let recent = RecentRows::new();
-        let table = Vec::from_iter((1..10).map(|it| (id(it), vec![1])));
+        let table = table_of(9);
         let select = |after| {
             let rows = table.iter().filter(|it| it.0 > after).cloned().collect();
             ready(Ok::<_, ()>((id(0), id(9), rows)))
@@ -202,7 +237,7 @@ mod tests {
                 }
                 2..20 => {
                     next += 1000;
-                    table.push((id(next), vec![3; random.random_range(1..60_000)]));
+                    push(&mut table, next, random.random_range(1..60_000));
                 }
                 _ => {
                     _ = fetch(
