@@ -209,7 +209,8 @@ impl Coordinator {
             }
             let (mut readiness, mut commits_on_disk) = Default::default();
             if now >= reconciler.reports_due {
-                reconciler.reports_due = self.rewrites.next(cache.view().fleet.members.len(), now);
+                reconciler.reports_due =
+                    self.rewrites.next_for_reports(cache.view().fleet.members.len(), now);
                 readiness = mem::take(&mut reconciler.readiness);
                 commits_on_disk = mem::take(&mut reconciler.commits_on_disk);
             }

@@ -28,6 +28,12 @@ impl RewriteSchedule {
         let spent = (now - self.began + self.phase).as_nanos() % period.as_nanos();
         now + (period - Duration::from_nanos(spent as u64))
     }
+
+    /// Reports come all through a change, beside uploads, and no operator waits for one as for a join.
+    /// So they go half as often.
+    pub fn next_for_reports(&self, nodes: usize, now: Instant) -> Instant {
+        self.next(2 * nodes, now)
+    }
 }
 
 #[cfg(test)]
