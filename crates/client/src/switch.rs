@@ -4,13 +4,19 @@
 //! has ended. So the first upload through each gateway was among a change's slowest
 //! (`journal/the-switch.md`). Nothing relies on this: a request still does whatever is left.
 
+use std::time::Duration;
+
 use protocol::fleet::Fleet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, LEDGER_TIMEOUT};
 
 /// With fewer nodes that round is hardly longer than any other.
 const LARGE_FLEET: usize = 128;
+
+/// Gateways hear of a switch together. They begin within this time, so that as a rule only the first
+/// has the row to carry. Four at once took 100 ms, and held up the uploads in flight.
+const SPREAD: Duration = Duration::from_millis(500);
 
 fn is_a_large_switch(old: &Fleet, new: &Fleet) -> bool {
     old.founded().is_some()
@@ -27,6 +33,7 @@ impl Client {
             let old = last.replace(new.clone());
             if old.is_some_and(|old| is_a_large_switch(&old.fleet, &new.fleet)) {
                 self.read_leases.renew_if_running();
+                sleep(SPREAD.mul_f64(rand::random())).await;
                 timeout(LEDGER_TIMEOUT, self.replicate_mark(new.commit_number)).await.ok();
             }
         }
@@ -48,9 +55,13 @@ mod tests {
         Fleet { epoch: fleet.epoch.next(), ..fleet.clone() }
     }
 
+    fn founded(nodes: usize) -> Fleet {
+        switched(&fleet(&[(nodes, 45)]))
+    }
+
     #[test]
     fn only_a_new_committee_of_a_large_fleet_takes_a_round() {
-        let (small, large) = (fleet(&[(45, 45)]), fleet(&[(LARGE_FLEET, 45)]));
+        let (small, large) = (founded(45), founded(LARGE_FLEET));
         assert!(is_a_large_switch(&large, &switched(&large)));
         assert!(!is_a_large_switch(&large, &Fleet { returns: 1, ..large.clone() }));
         assert!(!is_a_large_switch(&small, &switched(&small)));
@@ -70,7 +81,7 @@ mod tests {
             let (commit_number, access) = (CommitNumber(number), Arc::default());
             client.view.send_replace(Some(View { commit_number, fleet: fleet.into(), access }));
         };
-        let (before, mut following) = (fleet(&[(LARGE_FLEET, 45)]), pin!(client.follow_switches()));
+        let (before, mut following) = (founded(LARGE_FLEET), pin!(client.follow_switches()));
         show(1, before.clone());
         assert!(futures::poll!(&mut following).is_pending());
         show(2, switched(&before));
