@@ -44,6 +44,10 @@ fn ask(cluster: &Cluster, method: Method, path: &str) -> u16 {
 
 fn delete(cluster: &Cluster, blobs: &[Blob]) {
     blobs.iter().for_each(|it| assert_eq!(ask(cluster, Method::DELETE, &it.path()), 200));
+    await_purge(cluster, blobs);
+}
+
+fn await_purge(cluster: &Cluster, blobs: &[Blob]) {
     let is_gone = |it: &Blob| ask(cluster, Method::HEAD, &it.path()) == 410;
     eventually("they are purged", || blobs.iter().all(is_gone));
 }
@@ -69,13 +73,13 @@ fn an_abort_a_deletion_and_a_catch_up_each_leave_a_blobs_neighbours_alone() {
 
     let check = || {
         cluster.read_back(&kept);
-        for blob in deleted.iter().chain([&aborted]) {
-            assert!(matches!(ask(&cluster, Method::HEAD, &blob.path()), 404 | 410));
-        }
+        assert_eq!(ask(&cluster, Method::HEAD, &aborted.path()), 404);
     };
     check();
     db.restore();
     catch_up(&db, &cluster);
+    // A purge in the ledger's last seconds is lost with it, and is made again.
+    await_purge(&cluster, &deleted);
     check();
     // Each has just its own stripe still, so it can go alone.
     delete(&cluster, &[kept[0].clone(), kept[11].clone()]);
