@@ -343,6 +343,7 @@ impl Coordinator {
             spared: view.fleet.spared.clone(),
             previous_holders_runs: view.fleet.runs_of_previous_holders(&assignments.held),
             to_copy: view.fleet.volumes_to_copy(&assignments.held),
+            for_edits: view.fleet.change().map(|it| it.pace.for_edits()),
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
             repair_rate: view.fleet.repair_rate(),

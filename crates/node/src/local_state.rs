@@ -476,6 +476,7 @@ pub(crate) mod tests {
             spared: Spared::default(),
             began: Duration::ZERO,
             to_copy: vec![],
+            for_edits: None,
         }
     }
 

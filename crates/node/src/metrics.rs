@@ -139,8 +139,8 @@ impl Node {
         );
         sink.gauge("unread_slivers", "Slivers to read back for a change", unread as f64);
         let speeds = [Work::Copy, Work::ReadBack].map(|it| self.pacer.speed(it));
-        let gives_way = speeds.iter().any(|it| matches!(it, Speed::Wait(_) | Speed::Half));
-        let help = "Whether its work for a change waits to begin, or goes at half speed";
+        let gives_way = speeds.iter().any(|it| matches!(it, Speed::Wait(_) | Speed::Slowed(_)));
+        let help = "Whether its work for a change waits to begin, or has slowed down";
         sink.gauge("change_gives_way", help, u8::from(gives_way).into());
         let help = "Whether its repair has stopped yielding the processor to editors";
         sink.gauge("change_behind", help, u8::from(self.threads.is_behind()).into());

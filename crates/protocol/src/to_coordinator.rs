@@ -292,6 +292,9 @@ pub struct HeartbeatResponse {
     /// [`Fleet::volumes_to_copy`](crate::fleet::Fleet::volumes_to_copy).
     #[serde(default)]
     pub to_copy: Vec<Volume>,
+    /// The time that the running change's bound has for handing on the record of edits.
+    #[serde(default)]
+    pub for_edits: Option<Duration>,
 }
 
 /// The part of a heartbeat's response that names other nodes. It is long, and seldom changes.

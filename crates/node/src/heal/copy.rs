@@ -14,7 +14,7 @@ use super::{
     missing::MissingSet,
     pass::{Pass, batches},
 };
-use crate::{line::Turn, pacing::Work};
+use crate::line::Turn;
 
 /// One batch can be waiting for the rate limit, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
@@ -74,7 +74,7 @@ impl Pass<'_> {
         }
         let (scheduler, rate) = (&self.node.healing.scheduler, &self.node.receiving);
         let bytes = fetch.bytes(self.code);
-        rate.take(self.node.pacer.surcharge(Work::Copy, bytes)).await;
+        rate.take(self.node.pacer.surcharge(bytes)).await;
         let reservation = scheduler.reserve_copy(bytes, rate).await;
         drop(turn);
         // The source may have other successors' batches to read first.

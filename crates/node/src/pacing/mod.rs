@@ -13,15 +13,21 @@ use parking_lot::Mutex;
 use protocol::{Code, Purpose, Scheme, Volume, fleet::Pace, to_coordinator::HeartbeatResponse};
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 pub use self::speed::Speed;
 use self::{
     editors::EditorWatch,
-    speed::{Editors, Outlook},
+    speed::{Editors, Outlook, Shape},
 };
 use crate::{Node, local_state::LocalState, scrub::TIME_TO_REPORT};
+
+/// At the peak, a change has gone on for about so long after the last holder began to fetch the record.
+const COORDINATORS_QUEUE: Duration = Duration::from_secs(15);
+
+/// Whether a pause can still be spared.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A part of a node's work for a change.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +36,10 @@ pub enum Work {
     Heal(Volume),
     /// Copying, in all the volumes that have begun.
     Copy,
-    /// Reading its slivers back, and the other first steps that every node takes.
+    /// Reading its slivers back.
     ReadBack,
+    /// What else every node does once: it reads its log's headers back, and dials the peers that it watches.
+    FirstSteps,
     /// Reading back and fetching the record of edits.
     Record,
     /// Storing the switch's row, which a ledger that has gone back would need.
@@ -47,6 +55,7 @@ pub struct Terms {
     holders: usize,
     /// The volumes in which all that this node is to get can be copied.
     to_copy: Vec<Volume>,
+    for_edits: Option<Duration>,
 }
 
 impl Terms {
@@ -57,6 +66,7 @@ impl Terms {
             fixed: Pace::fixed_time(response.dead_after),
             holders,
             to_copy: response.to_copy.clone(),
+            for_edits: response.for_edits,
         })
     }
 }
@@ -87,12 +97,11 @@ impl Plan {
                 (*to_heal, for_crashes, place_of(volume, *scheme), !terms.to_copy.contains(&volume))
             }
             Work::Copy => (*to_heal, for_crashes, 0.0, self.has_rebuilds),
-            Work::ReadBack => {
+            Work::ReadBack | Work::FirstSteps => {
                 let to_help = self.to_scan.mul_f64(Pace::scans_to_help(*scheme));
                 (self.to_read_back, to_help + TIME_TO_REPORT, self.place, false)
             }
-            // A new holder doesn't know how long it is, and it may be what has set the bound.
-            Work::Record => (terms.for_work(), TIME_TO_REPORT, self.place, false),
+            Work::Record => (terms.for_record(), TIME_TO_REPORT, self.place, false),
             Work::SwitchRow => (Duration::ZERO, Duration::ZERO, self.place, true),
         };
         let age = now - self.made;
@@ -103,6 +112,7 @@ impl Plan {
             kept,
             holders: terms.holders,
             place,
+            shape: if matches!(work, Work::ReadBack) { Shape::Steady } else { Shape::Burst },
             editors: self.editors,
             is_repair_due,
         })
@@ -120,6 +130,14 @@ impl Terms {
     /// The part of the bound that goes by the amount of work.
     fn for_work(&self) -> Duration {
         (self.since_switch + self.time_left).saturating_sub(self.fixed)
+    }
+
+    /// With a margin, since the rates that the bound assumes for it rest on one measurement, and busy
+    /// coordinators have a queue.
+    fn for_record(&self) -> Duration {
+        self.for_edits
+            .map_or(Duration::MAX, |it| it.saturating_mul(2).saturating_add(COORDINATORS_QUEUE))
+            .min(self.for_work())
     }
 }
 
@@ -171,9 +189,20 @@ impl Pacer {
         }
     }
 
-    /// What is to be paid of the repair rate for these bytes, besides themselves.
-    pub fn surcharge(&self, work: Work, bytes: usize) -> usize {
-        if self.speed(work) == Speed::Half { bytes } else { 0 }
+    /// What is to be paid of the repair rate for copying these bytes, besides themselves.
+    pub fn surcharge(&self, bytes: usize) -> usize {
+        let Speed::Slowed(times) = self.speed(Work::Copy) else { return 0 };
+        (bytes as f64 * (times - 1.0)) as usize
+    }
+
+    /// After a step of reading back that `began` then, and takes this long `at_rate`. A surcharge would
+    /// take the rate from the nodes that this one helps.
+    pub async fn pause_reading_back(&self, began: Instant, at_rate: Duration) {
+        while let Speed::Slowed(times) = self.speed(Work::ReadBack)
+            && let left @ 0.001.. = at_rate.as_secs_f64() * times - began.elapsed().as_secs_f64()
+        {
+            sleep(Duration::from_secs_f64(left.min(LOOK_EVERY.as_secs_f64()))).await;
+        }
     }
 
     /// The part of the slivers that have yet to arrive. All, while the node is still counting.

@@ -18,6 +18,7 @@ fn plan(editors: Editors, place: f64) -> Plan {
         fixed: seconds(20),
         holders: 1000,
         to_copy: (0..32).map(Volume).collect(),
+        for_edits: None,
     };
     let (made, scheme, work) = (Instant::now(), Scheme::Grid { column: 5 }, seconds(40));
     let [to_heal, to_read_back, to_scan] = [work; 3];
@@ -47,7 +48,7 @@ async fn a_large_fleet_starts_evenly_and_sooner_with_no_editors() {
             began.elapsed()
         };
         let heals = join_all((0..32).map(|it| start(Work::Heal(Volume(it)), 0.0)));
-        let reads = join_all((0..32).map(|it| start(Work::ReadBack, f64::from(it) / 32.0)));
+        let reads = join_all((0..32).map(|it| start(Work::FirstSteps, f64::from(it) / 32.0)));
         for starts in <[_; 2]>::from(tokio::join!(heals, reads)) {
             let quarters = [1, 2, 3, 4].map(|nth| seconds(over) * nth / 4);
             let begun = quarters.map(|by| starts.iter().filter(|&&it| it <= by).count());
@@ -70,14 +71,35 @@ async fn a_volume_whose_leaver_has_failed_begins_at_the_news() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn copying_and_reading_back_pay_twice_while_editors_wait_but_not_beside_a_rebuild() {
-    let surcharges = |plan| {
-        let pacer = pacer_with(plan);
-        [Work::Copy, Work::ReadBack].map(|it| pacer.surcharge(it, 7))
+async fn copying_and_reading_back_take_twice_as_long_while_editors_wait_but_not_beside_a_rebuild() {
+    let extra = async |plan| {
+        let (pacer, began) = (pacer_with(plan), Instant::now());
+        pacer.pause_reading_back(began, seconds(3)).await;
+        (pacer.surcharge(7), began.elapsed().as_secs_f64().round())
     };
-    assert_eq!(surcharges(plan(Editors::Served, 0.0)), [0, 0]);
-    assert_eq!(surcharges(plan(Editors::Waiting, 0.0)), [7, 7]);
-    assert_eq!(surcharges(Plan { has_rebuilds: true, ..plan(Editors::Waiting, 0.0) }), [0, 7]);
+    assert_eq!(extra(plan(Editors::Served, 0.0)).await, (0, 0.0));
+    assert_eq!(extra(plan(Editors::Waiting, 0.0)).await, (7, 6.0));
+    assert_eq!(extra(Plan { has_rebuilds: true, ..plan(Editors::Waiting, 0.0) }).await, (0, 6.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_in_reading_back_ends_with_the_spare_time_however_long_its_step_was() {
+    let mut plan = Plan { to_read_back: seconds(1), ..plan(Editors::Waiting, 0.0) };
+    plan.terms.time_left = plan.to_scan + TIME_TO_REPORT + seconds(11);
+    let (pacer, began) = (pacer_with(plan), Instant::now());
+    pacer.pause_reading_back(began, seconds(500)).await;
+    assert_eq!(began.elapsed(), seconds(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_record_of_edits_is_put_off_only_by_the_time_that_it_does_not_need() {
+    let wait = |for_edits: Option<u64>| {
+        let mut plan = plan(Editors::Waiting, 1.0);
+        plan.terms.for_edits = for_edits.map(seconds);
+        pacer_with(plan).speed(Work::Record)
+    };
+    let waits = [32, 17, 12, 12].map(|it| Speed::Wait(seconds(it)));
+    assert_eq!([Some(0), Some(50), Some(120), None].map(wait), waits);
 }
 
 /// The priority of the thread that does a node's next piece of repair, beside that of its editors'.

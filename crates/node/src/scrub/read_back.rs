@@ -144,8 +144,9 @@ impl Node {
                 match page {
                     Some(page) if page.begins_again => sleep(RETRY_PAUSE).await,
                     Some(page) => {
-                        let bytes = self.read_page(&page).await;
-                        debt = bytes + self.pacer.surcharge(Work::ReadBack, bytes);
+                        let began = Instant::now();
+                        debt = self.read_page(&page).await;
+                        self.pacer.pause_reading_back(began, self.reading.time_for(debt)).await;
                     }
                     None => sleep(LOOK_EVERY).await,
                 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use protocol::Axis;
-use store::Sliver;
+use store::{DiskKind, Sliver};
 use tokio::time::sleep;
 
 use crate::{Node, pacing::Work};
@@ -28,7 +28,10 @@ impl Node {
                 self.scrubber.to_verify.notified().await;
                 continue;
             };
-            self.pacer.until_it_begins(Work::ReadBack).await;
+            // On a hard disk this pass gives the log's slivers too, and so goes first.
+            let is_first = self.store.kind() == DiskKind::Hdd;
+            let work = if is_first { Work::ReadBack } else { Work::FirstSteps };
+            self.pacer.until_it_begins(work).await;
             let reading = self.scrubber.note_reading_back();
             let verify = move || {
                 let mut sound = Axis::BOTH.map(|_| vec![]);

@@ -83,6 +83,16 @@ impl Pace {
         (FIRST_STEPS * holders as u32 * 5 / 2).min(bound / 2)
     }
 
+    /// And while they also keep the processors busy. A thousand holders' work then takes about four cores.
+    /// The rest of the bound is a margin, since reports are slow then too.
+    pub fn busy_spread(holders: usize, bound: Duration) -> Duration {
+        (FIRST_STEPS * holders as u32 * 4).min(bound / 5 * 3)
+    }
+
+    pub fn for_edits(self) -> Duration {
+        self.for_edits
+    }
+
     /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
     /// for healing to query inventories, wait for helpers' time slots and report.
     pub fn fixed_time(dead_after: Duration) -> Duration {
