@@ -91,6 +91,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [time-left](time-left.md): estimating when a change will end.
 - [pacing-a-change](pacing-a-change.md): spreading a change over the time that crashes would not need, and what it costs the processors.
 - [what-a-change-waits-for](what-a-change-waits-for.md): the stages of the slowest uploads in a change, and where its processor time goes.
+- [the-switch](the-switch.md): why uploads waited for their mark in a switch's first second, and what shortened that.
 - [a-change-on-full-processors](a-change-on-full-processors.md): passes that keep their answers, an even pace, and why no pace meets the bar at the peak.
 - [tail-latency](tail-latency.md): how the ledger left a change's slowest uploads, and what priorities would gain. **Superseded** by [what-a-change-waits-for](what-a-change-waits-for.md).
 - [change-at-scale](change-at-scale.md): why editors felt a change on 2,000 nodes. **Superseded** by [what-a-change-waits-for](what-a-change-waits-for.md).

@@ -78,6 +78,8 @@ and [nothing yet stops it](pacing-a-change.md#left-and-not-built) from going rou
 
 ## What is left, the likeliest gain first
 
+The first two [have been done since](the-switch.md), and the patch has been brought up to date.
+
 1. **Keep each row's removals beside it,** so that a page is signed without decoding its rows. That is the likely use of those 20 s.
 2. **Trace the mark at the switch.** Without that second, fleet-2000's slowest uploads took about 250 ms.
 3. **Slow a short change on full processors.** Work of under 30 s is only spread, and at the peak repair took 8 to 10 cores in seconds 8 to 14, with a bound of 45.
