@@ -80,10 +80,10 @@ impl Node {
             let Some((peer, from)) = givers.pop() else { return };
             let (call, began) =
                 (HandOnEdits { after: spans.whole_through(), from }, Instant::now());
-            let Ok(Ok(listed)) = timeout_at(began + time_left, peer.call(&call)).await else {
-                return;
-            };
+            let Ok(answer) = timeout_at(began + time_left, peer.call(&call)).await else { return };
             time_left = time_left.saturating_sub(began.elapsed());
+            // One that has just crashed may still be listed as up.
+            let Ok(listed) = answer else { continue };
             if self.add_handed_pages(listed.pages, spans).await.is_err() {
                 return givers.push((peer, from));
             }
