@@ -29,7 +29,8 @@ def by_pages(bucket, size=1000):
 def case(bucket, count, purge, *flags):
     def write(key):
         for value in b"draft", b"rough cut", b"master":
-            rig.admin.put_object(Bucket=bucket, Key=key, Body=value)
+            # Bytes that are known would be checked on every shard, each time.
+            rig.admin.put_object(Bucket=bucket, Key=key, Body=value + key.encode())
 
     keys = [f"{nth:03}.mov" for nth in range(count)]
     rig.bucket(bucket)
@@ -37,7 +38,7 @@ def case(bucket, count, purge, *flags):
         list(pool.map(write, keys))
     by_pages(bucket, 999) if CONTROL else purge(bucket)
     done = rig.run("undelete", f"s3://{bucket}", *flags, "--yes")
-    if others := {key: value for key in keys if (value := rig.read(bucket, key)) != b"master"}:
+    if others := {key: value for key in keys if (value := rig.read(bucket, key)) != b"master" + key.encode()}:
         command = " ".join(["undelete", f"s3://{bucket}", *flags])
         wrong.append(f"`{command}` exits with {done.returncode}, and {len(others)} of {count} keys lack their master: {others.popitem()}")
 
