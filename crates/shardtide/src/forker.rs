@@ -4,7 +4,7 @@
 //! warm for each other, and the address stays random (`journal/cost-of-a-call.md`).
 //!
 //! The forker is this program with a blank for each argument. It has no thread, has drawn no number
-//! and has read no secret. Each child fills in the blanks, and goes on as if it had been started so.
+//! and has read no secret. Each child has the blanks filled in, and goes on as if it had been started so.
 
 use std::{
     env,
@@ -98,19 +98,24 @@ pub fn serve_if_forker() -> Result<()> {
         return Ok(());
     }
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let mut arguments = joined(&blanks);
+    let blanks = joined(&blanks);
+    let mut arguments = blanks.clone();
     loop {
         let answer = match next_request(&socket).context("`_` is no command")? {
             (FORK, streams) => {
                 socket.read_exact(&mut arguments)?;
+                // Its pid may be published before it first runs, and with blanks it would pass for a stranger.
+                fill_in(&arguments);
                 #[allow(unsafe_code)]
                 // SAFETY: the process has no other thread.
                 let forked = unsafe { unistd::fork() };
-                match forked {
-                    Ok(ForkResult::Child) => return become_child(&arguments, streams),
+                let answer = match forked {
+                    Ok(ForkResult::Child) => return become_child(streams),
                     Ok(ForkResult::Parent { child }) => child.as_raw(),
                     Err(errno) => -(errno as i32),
-                }
+                };
+                fill_in(&blanks);
+                answer
             }
             (WAIT, _) => match waitpid(Pid::from_raw(read_number(&mut socket)?), None) {
                 Ok(WaitStatus::Exited(_, code)) => code,
@@ -138,7 +143,7 @@ fn next_request(socket: &UnixStream) -> io::Result<(u8, Vec<OwnedFd>)> {
     Ok((request[0], streams))
 }
 
-fn become_child(arguments: &[u8], streams: Vec<OwnedFd>) -> Result<()> {
+fn become_child(streams: Vec<OwnedFd>) -> Result<()> {
     let Ok([input, output, log]) = <[OwnedFd; 3]>::try_from(streams) else {
         bail!("it has not been given its streams");
     };
@@ -146,7 +151,6 @@ fn become_child(arguments: &[u8], streams: Vec<OwnedFd>) -> Result<()> {
     unistd::dup2_stdout(output)?;
     unistd::dup2_stderr(log)?;
     unistd::setpgid(Pid::this(), Pid::this())?;
-    fill_in(arguments);
     if File::from(input).read(&mut [0])? == 0 {
         crate::process::exit(0);
     }
