@@ -242,6 +242,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 
 ## Figures on separate machines
 
+- [a-thousand-machines](a-thousand-machines.md): the brief's own test.
 - [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns.
 - [where-time-goes](where-time-goes.md): a change on 500 machines, phase by phase, beside its limit.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
