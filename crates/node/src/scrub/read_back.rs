@@ -249,7 +249,11 @@ pub(crate) mod tests {
         on_a_disk(Limits::HDD, Purpose::Copy, extents).await
     }
 
-    async fn on_a_disk(limits: Limits, purpose: Purpose, extents: u64) -> (Arc<Node>, MemoryDisk) {
+    pub async fn on_a_disk(
+        limits: Limits,
+        purpose: Purpose,
+        extents: u64,
+    ) -> (Arc<Node>, MemoryDisk) {
         with_extents(limits, purpose, (0..extents).map(Extent), 32).await
     }
 

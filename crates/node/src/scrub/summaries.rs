@@ -48,3 +48,39 @@ impl Node {
         Ok(sums.into_iter().map(show).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use erasure::WorkerPool;
+    use protocol::{Axis, Extent, NodeId, Purpose, Sealed, Shard, StripeId, StripeSet, Volume};
+    use store::Limits;
+
+    use super::*;
+    use crate::scrub::read_back::tests::on_a_disk;
+
+    #[tokio::test]
+    async fn flash_reads_a_stripes_slivers_in_one_request() {
+        const BLOBS: usize = 10;
+        let (node, disk) = on_a_disk(Limits::FLASH, Purpose::Upload, 0).await;
+        let (code, volume) = (node.joined().unwrap().code, Volume(0));
+        let stripes = StripeSet::from_iter((0..BLOBS as u64).map(|it| Extent(it).stripe(0)));
+        let sealed = Sealed::new(vec![7; 60_000], None);
+        for number in stripes.iter() {
+            let stripe = sealed.named(StripeId { volume, number });
+            let sliver = |shard, axis| {
+                let list = [vec![(axis, stripe.sliver_on(code, shard))]];
+                let (layout, root) = (stripe.layout(code), &stripe.root.0);
+                let made = layout.encode(root, sealed.payload(), &list, WorkerPool::ALONE);
+                Sliver { stripe, shard, axis, bytes: made.concat().into() }
+            };
+            let all = (0..4).flat_map(|it| Axis::BOTH.map(|axis| sliver(Shard(it), axis)));
+            node.store.put(all.collect(), Purpose::Upload).await.unwrap();
+        }
+        node.state.lock().asked = Some(tokio::time::Instant::now());
+        let before = disk.state().direct_reads;
+        let sums = node.summarize(Summarize { node: NodeId(0), volume, stripes }).await.unwrap();
+        let requests = disk.state().direct_reads - before;
+        assert_eq!(sums.len(), BLOBS * 4 * Axis::BOTH.len());
+        assert!((1..=2 * BLOBS).contains(&requests), "it made {requests} requests");
+    }
+}
