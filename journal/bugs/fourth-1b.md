@@ -13,3 +13,5 @@ The first fix of [tools-3](tools-3.md) refused both, and MinIO's SDK then failed
 **A design that is not kept.** [This patch](../patches/fourth-1b.patch) holds the answer for 1 s when a key is edited a second time with one old date, and then refuses a repeated signature. That spares one slow client, but not several that share a token and a key. Each gateway also sees only its own requests. It applies to 131b4b15, and has not been run. [count_refusals.py](../../crates/shardtide/tests/s3/count_refusals.py) is there to judge it.
 
 **Test.** `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second`, which is expected to fail.
+
+**A second look,** by reading, found no fix that costs ordinary clients nothing. The two runs send the same bytes at the same times, so a gateway can part them only by making an honest client wait, as the patch does, or by refusing it. A wait helps only if one client makes the calls in turn, and the bug takes two.

@@ -16,3 +16,8 @@ so that it is true either way, and otherwise gets 503. If it is a first try that
 **Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order. The script [waits a second](../patches/keys-1.patch) between its jobs, to avoid the cost below.
 
 **Cost.** A new call fails with 503 if it has the ID, the key and the bytes of one from the same second, and the key was edited in between. A field in `Attempt`.
+
+**A second look,** by reading, found two narrower refusals, and neither was built:
+
+- **Only for the `User-Agent` of the SDK for C++.** Its programs that never fork would get a 503 that they don't get today, whenever an answer is lost while another client writes the key.
+- **Only for a token that has been seen to reuse an ID.** That costs others no refusal, but takes a note for every call by its ID alone, on the path of every write. And it misses the first reuse, which is the case that the test shows.

@@ -16,3 +16,14 @@ The second must be carried out. The token's earlier requests don't tell them apa
 **A design that is not kept.** [This patch](../patches/late-call.patch) refuses, once, a signature that is over 8 s old and would displace a later one, and lets a retry through that is just as old. By its own rule a slow clock then gets a 503 whenever it writes a key that another has just written, and so does a put that a proxy has buffered. Today boto3, the AWS CLI, rclone, mc and s5cmd get none there, in five puts each with a clock 30 s slow. It applies to 131b4b15, and has not been run. [count_refusals.py](../../crates/shardtide/tests/s3/count_refusals.py) is there to judge it.
 
 **Test.** `a_call_that_was_never_answered_replaces_no_later_master`, which is expected to fail.
+
+**A second look,** by reading, for a fix that costs ordinary clients nothing. None closes it:
+
+| idea | why not |
+| --- | --- |
+| refuse an old signature only if its client has hung up | Nobody would read that refusal, but the proxy that held the call up keeps its own connection open |
+| learn the clock from earlier requests on the connection | A proxy sends many machines' requests down one, and a held-up call is often its first |
+| answer 200, and keep the old call as a hidden version | A slow clock's real write would then vanish in silence, which is worse |
+| have it prove that it is waiting, by a redirect or `100 Continue` | A redirect fails the clients that don't follow one, and a proxy answers `100 Continue` itself |
+
+The two runs are the same bytes at the same times, so whatever stops the first is also done to the second. A refusal is the least that can be done to it.

@@ -21,4 +21,4 @@ None of those was built.
 
 **Left.** A retry after over a week, and one from a client that doesn't number its tries, as AWS's CRT may not.
 
-**Tests.** `a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again`, and `nothing_from_before_a_rebuild_replaces_a_later_master`.
+**Tests.** `a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again`, and `nothing_from_before_a_rebuild_replaces_a_later_master`. `known_bug_nor_does_a_retry_that_comes_after_a_week` is expected to fail.

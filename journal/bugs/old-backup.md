@@ -11,3 +11,4 @@
 **What is left.** Rows that expired before the upgrade are only in the ledger and its backups until the first snapshot is done.
 
 **Tests.** `with_no_backup_no_name_lock_hold_or_token_is_lost_however_old` takes the place of the test that was expected to fail, whose nodes had no snapshot. `an_old_lock_outlasts_the_ledger_every_backup_and_the_nodes_that_had_its_rows` has real processes.
+What is left has `known_bug_a_master_whose_rows_have_expired_keeps_its_name_with_no_backup_or_snapshot`, which is expected to fail.

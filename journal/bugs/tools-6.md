@@ -32,3 +32,9 @@ The first design was to do so for every `aws-sdk-go/1.`, and to list a lost obje
 **Cost.** During an outage every s5cmd command that lists waits, and says nothing. The gateway logs each refusal as before, but counts a 200.
 
 **Left.** s5cmd still deletes its copies if no gateway answers, if it gets SIGINT or SIGTERM while it lists, or if it is refused for good, as with a token that has expired. It sends no further request in the first two, so no server has a say. In the third, waiting would hang every command that has a wrong key. Its other releases are not recognised.
+
+**Why a token that has ended is not made to wait.** The gateway can tell it from a wrong key. But `s5cmd ls` and `s5cmd sync --delete` send the same request. The first must be told that its token has ended, and the second deletes on any such answer.
+To give both empty pages for ever would hang every command of that token in silence, and whoever then pressed Ctrl-C would lose the files all the same. The cluster still has every file that the sync should have kept.
+`known_bug_it_keeps_its_copies_once_its_token_has_been_revoked` is expected to fail.
+
+**Release 2.0** was not added. Its source could not be fetched, so neither its SDK's version nor its behaviour was checked.

@@ -324,3 +324,23 @@ async fn a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_e
         (Ok(()), Some(1))
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_bug_nor_does_a_retry_that_comes_after_a_week() {
+    let db = Scratch::sqlite();
+    let [desk, _] = archive(&db).await;
+    let key = Key::new(&desk, "plain");
+    let try_of = async |number: u32| {
+        let attempt = Some(Attempt { call: [7; 32], number, request: number.into() });
+        let request = Request { attempt, ..key.begin().await.signed(host::now(), Duration::ZERO) };
+        key.put(request, 1).await
+    };
+    try_of(1).await.unwrap();
+    key.put(key.begin().await, 2).await.unwrap();
+    db.execute("DELETE FROM idempotency_keys; DELETE FROM calls");
+    _ = try_of(2).await;
+    let value = key.value().await;
+    testkit::known_bug::expect_failure("late-retry", "is undone", || {
+        assert_eq!(value, Some(2), "the later put is undone")
+    });
+}

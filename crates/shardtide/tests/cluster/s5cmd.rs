@@ -76,3 +76,22 @@ fn it_keeps_its_copy_of_a_lost_object_and_can_upload_that_again() {
     );
     shell(&cluster, &script);
 }
+
+#[test]
+fn known_bug_it_keeps_its_copies_once_its_token_has_been_revoked() {
+    let cluster = Cluster::up(SMALL);
+    let script = format!(
+        r#"{SYNC}
+        mkdir copies; echo take >copies/cut; shardtide put -r copies --to s3://reels
+        token=$(shardtide token create nightly --role read)
+        eval "$(shardtide token s3 --token $token)"
+        sync 's3://reels/*' copies/; test -e copies/cut
+        shardtide token revoke nightly
+        while aws s3 ls s3://reels; do sleep 0.2; done
+        sync 's3://reels/*' copies/ || true"#
+    );
+    shell(&cluster, &script);
+    testkit::known_bug::expect_failure("tools-6", "has deleted", || {
+        assert!(cluster.path("copies/cut").exists(), "it has deleted its copy")
+    });
+}

@@ -124,3 +124,15 @@ async fn an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replay
         assert_eq!(least.await, expected);
     }
 }
+
+/// As after an upgrade, until the first snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn known_bug_a_master_whose_rows_have_expired_keeps_its_name_with_no_backup_or_snapshot() {
+    let db = Scratch::sqlite();
+    let rig = with_an_old_lock(&db).await;
+    rig.rebuild(abandoning()).await.unwrap();
+    let has_it = rig.has_bucket().await && !versions(&rig).await.is_empty();
+    testkit::known_bug::expect_failure("old-backup", "has no name", || {
+        assert!(has_it, "the master has no name")
+    });
+}
