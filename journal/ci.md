@@ -138,7 +138,7 @@ The table leaves out 42 runs that couldn't start PostgreSQL, during 20 minutes i
 | seed 33 | **The product:** [rotted-retired](bugs/rotted-retired.md), which was fixed later | With a rare deal |
 
 **Seed 33.** A holder's identity files had rotted when the ledger was rebuilt, and it came out as retired while it had the only copy of four shards of a new stripe. That is within f, since the node had failed, and no blob was lost.
-But the simulator demands that no retired node be needed. By reading, `NewFleet::switched` keeps such a node only if no other has anything of its slice, and here others may have had older stripes. That was not confirmed, and there is no test.
+But the simulator demands that no retired node be needed. By reading, `NewFleet::switched` keeps such a node only if no other has anything of its slice, and here others may have had older stripes. That was [later confirmed](bugs/rotted-retired.md).
 
 **Seen by another run, and not traced here:** in seed 6 of `real-delay` a rebuild was refused, safely, because a node with the remnant of a zeroed file still counted as salvaging. That is [blank-1b](bugs/blank-1.md).
 **Suspected, and not met:** `the_primary_is_killed` passed twice, and the first test of `snapshots.rs` once, which proves nothing.

@@ -284,9 +284,9 @@ In all that was 728,144 requests, 2,007 faults and 469 changes. The 45 on restor
 
 | promise | what happened | why |
 | --- | --- | --- |
-| K3, that `fsck` is clean within 120 s | It hadn't ended, in five scenarios, though the margin was f. Two passed in another run | **`fsck` is slower,** presumably by [its second reading](bugs/A6.md), and the load grows meanwhile. Release builds side by side in `power-cut-redstuff`, on a busy disk: 58 s for 448 blobs and then over 120 s, where 8a78b3d5 took 11 s for 382 and 17 s for 616. In memory it was 14 s against 9 |
+| K3, that `fsck` is clean within 120 s | It hadn't ended, in five scenarios, though the margin was f. Two passed in another run | **`fsck` is slower,** by [its second reading](bugs/slow-fsck.md), and the load grows meanwhile. Release builds side by side in `power-cut-redstuff`, on a busy disk: 58 s for 448 blobs and then over 120 s, where 8a78b3d5 took 11 s for 382 and 17 s for 616. In memory it was 14 s against 9 |
 | C3, C4 | A late change, and one that finished without a sound node, in the two `rotten-stayer` scenarios | Not traced. The load had just been at its highest, and both held on the later build |
-| N1 | A node whose disk hangs shows as `silent`, and not by its errors, in `sick-nodes-flash` | Not traced. 8a78b3d5 does the same on this seed |
+| N1 | A node whose disk hangs shows as `silent`, and not by its errors, in `sick-nodes-flash` | [The check's own doing](bugs/hung-silent.md). 8a78b3d5 does the same on this seed |
 
 **Eight were not played to their end.** `power-cut-redstuff`, `control-sqlite` and three of the four `churn` scenarios ran out of time, mostly in `fsck`. `control-postgres`, `chaos-a-third` and `chaos-thousand-shards` met a machine that had no process IDs left, and the last never started.
 

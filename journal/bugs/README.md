@@ -1011,3 +1011,5 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
 | [rotted-retired](rotted-retired.md) | fixed | a rebuild offers a node whose identity has rotted for erasing, with the only copy of some slivers |
 | [mirror-undeletes](mirror-undeletes.md) | fixed | a mirror undoes a deletion, or the removal of a tag, at the second site |
+| [slow-fsck](slow-fsck.md) | fixed | `fsck` takes six times as long on small blobs |
+| [hung-silent](hung-silent.md) | the check's | a node whose flash disk hangs is shown as `silent` |

@@ -12,4 +12,6 @@
 
 Keeping every node in doubt that has more of a slice than its successor was rejected. One that really has retired has more whenever it keeps a discarded copy, and may be erased at any moment.
 
+Seed 33 was replayed on that code, and failed as before. With only this fix added, its log is the same up to the rebuild, and it passes.
+
 **Test.** `nor_is_one_whose_identity_has_rotted_with_the_only_copy_of_a_sliver`.

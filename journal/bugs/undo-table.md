@@ -23,3 +23,5 @@ It is also no new power. The table has at most two rows for each edit of the las
 A writer with no quota can still grow the table, as it can fill the disks. Delete markers and events have no quota.
 
 **Tests.** `a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version`, which is expected to fail, and `under_a_quota_a_writers_repeats_leave_only_so_many_hidden_versions`.
+
+**A quota by default** was considered, and not built. Any number would refuse some honest writer: one file that is saved every second leaves 604,800 rows in a week. A thief would only turn to new keys, which no default can limit.
