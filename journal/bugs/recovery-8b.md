@@ -58,7 +58,8 @@ So a revoked token works only on a gateway that has never seen the revocation, a
 The check takes n − 2f shards of some volume, and a request waits a second for it. So a revoked token could give a command though some nodes would have shown the loss, if they were few or slow, and reached no coordinator.
 
 Now a command by a token first asks every holder, unless the gateway's check has passed. It waits up to 4 s, and has the ledger checked against the marks of whoever answers. One node is enough.
-A gateway that is in touch pays nothing. One that has started or been cut off in an emergency pays those seconds for each command.
+A gateway that is in touch pays nothing. One that has started or been cut off in an emergency pays those seconds once, and then goes on asking in the background.
+At first every command paid them. On a starved machine the drill's operator then gave up on each try of `epoch advance --trust-ledger`, in three runs of three.
 
 **Not built: taking only the join secret until the check has passed.** That would close the rest for commands. But `epoch advance --trust-ledger` with an admin's token is the documented way out when over 2f shards are gone and the coordinators have restarted, and that is just when the check can't pass.
 

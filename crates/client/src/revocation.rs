@@ -39,6 +39,8 @@ pub(crate) struct LedgerCheck {
     first_try: OnceCell<()>,
     has_passed: AtomicBool,
     has_failed: AtomicBool,
+    /// Too few nodes answer for it to pass, but the ledger has the marks of all that do.
+    has_heard_all: AtomicBool,
 }
 
 impl Client {
@@ -58,14 +60,21 @@ impl Client {
     /// Before a token gives a command. Those must work with too few nodes for the check to pass, but any
     /// one node that answers may show that the ledger has lost a revocation.
     pub async fn check_ledger_for_command(&self) -> Result<()> {
-        match self.ledger_check.has_passed.load(Relaxed) {
+        let LedgerCheck { has_passed, has_heard_all, .. } = &self.ledger_check;
+        match has_passed.load(Relaxed) || has_heard_all.load(Relaxed) {
             true => Ok(()),
-            false => self.check_marks_of_whoever_answers().await,
+            false => self.hear_all().await,
         }
     }
 
+    async fn hear_all(&self) -> Result<()> {
+        let checked = self.check_marks_of_whoever_answers().await;
+        self.ledger_check.has_heard_all.store(checked.is_ok(), Relaxed);
+        checked
+    }
+
     pub(crate) async fn keep_trying_check_of_ledger(&self) {
-        let LedgerCheck { first_try, has_passed, .. } = &self.ledger_check;
+        let LedgerCheck { first_try, has_passed, has_heard_all, .. } = &self.ledger_check;
         loop {
             let began = Instant::now();
             sleep(SILENT_AFTER).await;
@@ -73,8 +82,13 @@ impl Client {
             // It may have been paused, and have had a view again since.
             if is_cut_off || began.elapsed() > CUT_OFF_AFTER {
                 has_passed.store(false, Relaxed);
+                has_heard_all.store(false, Relaxed);
             } else if first_try.initialized() && !has_passed.load(Relaxed) {
                 self.try_check_of_ledger().await;
+                // So commands needn't each wait for the nodes that are away.
+                if !has_passed.load(Relaxed) {
+                    _ = self.hear_all().await;
+                }
             }
         }
     }
