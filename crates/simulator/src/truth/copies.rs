@@ -36,6 +36,8 @@ pub struct Copies {
     /// The last epoch whose holder has been seen with each.
     held_in: BTreeMap<Key, Epoch>,
     epoch: Epoch,
+    /// The ledger has been recovered, and its fleet has yet to be seen.
+    is_recovered: bool,
 }
 
 #[derive(Default)]
@@ -121,8 +123,13 @@ impl Copies {
     /// A ledger recovery brings back blobs that were being deleted. What had gone by then is no
     /// part of their new certificates.
     pub fn forget_the_deleted(&mut self) {
+        self.forget_unless_on(|_| true);
+        self.is_recovered = true;
+    }
+
+    fn forget_unless_on(&mut self, like: impl Fn(&str) -> bool) {
         let mut held_in = std::mem::take(&mut self.held_in);
-        held_in.retain(|&key, _| !self.holders(key).is_empty());
+        held_in.retain(|&key, _| self.holders(key).iter().any(|name| like(name)));
         self.held_in = held_in;
     }
 
@@ -131,6 +138,12 @@ impl Copies {
         let (fleet, mut changed) = (cluster.fleet(), false);
         if let Some(fleet) = fleet.as_ref().filter(|fleet| fleet.epoch != self.epoch) {
             self.epoch = fleet.epoch;
+            // A recovery counts no sliver of a node that it takes for retired, which may then go.
+            if std::mem::take(&mut self.is_recovered) {
+                self.forget_unless_on(|name| {
+                    !fleet.find(name).is_some_and(|it| fleet.has_retired(it))
+                });
+            }
             for (name, disk) in &self.disks {
                 disk.slivers
                     .difference(&disk.strays)
