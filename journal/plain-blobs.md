@@ -14,7 +14,7 @@ From there on it changes only where a stripe becomes live or stops being so. A s
 | A table of the encrypted bytes | Every upload would write to it, for ever. |
 
 A backup from before the upgrade takes a scan, which counts anew. That keeps a spare plain copy as it does an unfinished upload, so it counts until `abandon-after`.
-The filling holds the ledger's lock for a row of each lease, which is up to a million in the archive. **That has not been timed.**
+The filling holds the ledger's lock for a row of each lease, which is up to a million in the archive. That statement alone took PostgreSQL 3.0 s for a million made-up leases, on tmpfs and with no standby. A transaction may take 5 s, and up to 15 once one has failed. SQLite was not timed.
 
 ## The rewrite
 

@@ -21,7 +21,7 @@
 | to the ledger's, and 3 s later the storage machines, while the gateway ran | 6 s | 22.4 s | 22.8 s |
 | to all, 14 s into a change | 4 s | 14.7 s | 12.5 s. The change took 104 s of its 241 |
 
-The three records, of 33,133 operations, had no wrong answer, and `fsck` was clean after each. The first missed its bar of 10 s three times, by the lookups in bold: a 404 needs a hearing, which seems to have waited for `dead-after`.
+The three records, of 33,133 operations, had no wrong answer, and `fsck` was clean after each. The first missed its bar of 10 s three times, by the lookups in bold: a 404 needs a hearing, which must reach all but f of the shards whose nodes aren't known to be dead (`mark_tally`). So beyond f it waits for `dead-after`, by design.
 
 **With no ledger.** We cut all under 3,000 uploads a minute, erased the three copies of the ledger, their backups and the gateway's folder, and rebuilt from the nodes and the join secret. It asked for `--abandon-fragments`, for 8 stripes. We cut the power again as soon as it had ended.
 The old token worked, and all 6,288 uploads that had been confirmed by then were decrypted and hashed right.
