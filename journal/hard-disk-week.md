@@ -25,3 +25,21 @@ It was written as one patch, and then read for ways to lose data before it was m
 | The fix for two-waits had no scenario | None was found, and it stayed a patch |
 
 Read and found sound: the ledger's rows, which go by owner and place; a first load of a live set that meets a coordinator that lags, or a lease that is emptied meanwhile; and pages of edits from before a rebuild, from a stale ledger or from version 12. A fleet at version 12 uses none of the three.
+
+Stress then found two faults. One test wanted a blob gone at once after a catch-up, though a purge in the ledger's last seconds is [made again](catching-up.md). And a successor whose predecessor had just crashed didn't ask the next node for the record until its next turn.
+
+## The aims
+
+| | |
+| --- | --- |
+| a change of frames within 1.3 times one of masters | met: 0.95 to 1.20, from 3.6 to 4.9 |
+| a new disk fills at 100 MB/s, or 70 with many disks | missed: 87 to 91, and 61 to 67 |
+| a bound of 6 days | missed: about 8.6 at the rate that an emulated disk reports |
+| the control plane at 10,000 nodes and a billion blobs | not shown |
+
+## The control plane
+
+`archive control --seconds 10` ran with the dev profile, on a machine that other work kept at a load of 400 to 1,300. No wait means anything there. An idle coordinator took 0.11 and 0.16 cores with 2,500 nodes, and 0.22 with 5,000, where [an earlier run](control-plane.md) had 0.51 with 10,000. That is no more than linear.
+The run of 5,000 ran out of its 20,000 open files when nodes joined, and that of 10,000 never got an answer from its ledger in time. So no change was measured, nor real gateways' rows, nor a billion blobs.
+
+By reading, one cost goes by gateways times nodes: each renewal of a session passes over every node's vitals three times, for `has_losses` and `has_hard_disks`. With 200 gateways and 10,000 nodes that is 3 million steps a second, so it was left.

@@ -43,9 +43,20 @@ The simulator draws each disk's kind, so those of its fleets that have mostly ha
 **A first shape was far worse for both.** It had ten disks and columns of ten, so a dead disk was two shards of twenty, and a decode costs about what the sums do. Frames took 14,692 seeks and 262 s on 8a78b3d5, and 3,478 and 88 s now. Masters took 2,647 and 84 s on 8a78b3d5.
 There each disk read six to eight times what it gave, and most pieces of frames three or four times. Our guess is that sums, which go round the page cache, evict what decodes have read ahead. That was not traced, and is not fixed.
 
+## Timed
+
+The same two workloads, in the runs that [filling-a-disk](filling-a-disk.md#timed) describes. The aim was 1.3 times the masters' change.
+
+| the change, s | 8a78b3d5 | now |
+| --- | --- | --- |
+| frames and sidecars | 20.7, 20.3, 26.5 | 5.8, 5.5, 5.6 |
+| masters | 5.8, 5.6, 5.4 | 4.8, 5.8, 5.0 |
+| their ratio | 3.6, 3.6, 4.9 | 1.20, 0.95, 1.12 |
+
 ## The time for each blob
 
 Rebuilding two of ten nodes, with 6,000 blobs of 1 KB, took each node 0.025 ms of processor for a blob in shared extents, and 0.052 ms apart. That is one run each. The bound had 3 ms, from before calls were joined.
 
 But decodes go by the stripe, 256 at a time in a volume, in three ticks of 125 ms. That is 1.5 ms each, or less with several volumes. So a blob that shares its extent now counts 1.5 ms, and the first still counts 3.
 In the archive that is about the time for seeks.
+The storm `shared-extents` decodes 515 of 600 such blobs in 2 s of virtual time. With 12,000 the simulator's own watchdog ended it, on a crowded machine, so the 1.5 ms is still only arithmetic.

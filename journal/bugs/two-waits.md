@@ -31,4 +31,4 @@ Without the patch, seeds 0 to 149 all pass, so none of those shows the weakness 
 In [a patch](../patches/two-waits.patch), a volume's repair that has once had checksums from a survivor asks at once from then on. With that wait lifted by a debugger, the failing history took 9.9 s.
 
 - **No scenario fails without it.** We guessed that the second wait was for the second axis, which needs more helpers. So we rotted two holders in each of two lost columns, and then one in each of three. Both took 6.1 to 6.5 s, with the fix or without. By reading, a node's first axis then carries the checksums for its second. Why seed 5's first ask left anything over is still not known.
-- **It may cost more than it saves.** With it, seed 1 of `loses-two-columns` took about 187 s, and without it 162, of a bound of 243. `loses-column-and-survivors` took 107 s and 104.
+- **It may cost more than it saves.** With it, seeds 1 to 4 of `loses-two-columns` took about 187, 129, 171 and 185 s, and without it 162, 137, 176 and 151, of a bound of 243. `loses-column-and-survivors` took 107 s and 104.
