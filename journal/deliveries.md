@@ -8,7 +8,9 @@
 No list from a real camera's or offloader's program was tried, only ones written from the two formats' descriptions.
 A list of 100,000 missing files took 7 s, and one of 1,000,000 took 112 s, once each on a very busy machine.
 
-**S3's XXHASH64 is not built.** The S3 library has no field for it in a completion, a listing of parts or an object's attributes, so it would have worked only for small files.
+**S3's XXHASH64** was left out at first, since the S3 library has no field for it in a completion, a listing of parts or an object's attributes. Three newer releases of the library were too much to take for one field.
+But requests' XML is already rewritten on its way in, and answers' on their way out. So it borrows SHA-256's field, and its length shows which of the two an answer has. It is stored as an algorithm of its own, from version 13.
+It was tried with boto3 and published values in headers. No SDK that works it out by itself, or sends it in a trailer, was tried.
 
 **A folder's ZIP** is made by the gateway. A service worker could make it in the page, but a browser ends those when it likes, and only Chromium lets a page write a file as a stream.
 A browser saves no download that has the page's own headers. A ticket in the address would have been a new kind of link, to be logged, revoked and forbidden. So the page posts a form with its token, and that becomes the same `GET` as any client's.

@@ -112,6 +112,11 @@ impl S3Access for Keys {
             None => (request.headers(), request.uri()),
         };
         require_supported(&operation, headers, uri)?;
+        if crate::checksum::is_from_version_13(headers)
+            && !self.client.has_version(protocol::ClusterVersion::V13).map_err(Error::from)?
+        {
+            fail!(NotImplemented, "the checksum XXHASH64 takes `shardtide upgrade --finish` first");
+        }
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = body.expect("`front` holds every body");
         match carries_object {

@@ -1,18 +1,24 @@
 //! The checksums that S3 clients send and expect. They guard the way between the client and the
 //! gateway; from there on the stripes' own hashes do.
 
+use std::hash::Hasher as _;
+
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use protocol::catalog::{Algorithm, Checksum};
 use s3s::dto::{ChecksumAlgorithm, ChecksumType};
 use sha2::Digest;
+use twox_hash::XxHash64;
 
 use crate::terms::{Result, fail, header, set};
 
-/// In the order of the fields that [`fields`] lists.
-pub const ALGORITHMS: [Algorithm; 5] =
-    [Algorithm::Crc32, Algorithm::Crc32c, Algorithm::Crc64Nvme, Algorithm::Sha1, Algorithm::Sha256];
+/// In the order of the fields that [`fields`] lists. The last has [none of its own](field_of).
+pub const ALGORITHMS: [Algorithm; 6] = {
+    use Algorithm::*;
+    [Crc32, Crc32c, Crc64Nvme, Sha1, Sha256, Xxhash64]
+};
 
 /// The five fields that `s3s` has wherever a checksum may be.
 macro_rules! fields {
@@ -26,9 +32,37 @@ macro_rules! fields {
 }
 pub(crate) use fields;
 
+/// `s3s` has no field for XXHASH64, so in XML it borrows SHA-256's. The [schema](crate::schema) renames
+/// a request's element, and [`with_own_elements`] an answer's.
+pub fn field_of(algorithm: Algorithm) -> Algorithm {
+    if algorithm == Algorithm::Xxhash64 { Algorithm::Sha256 } else { algorithm }
+}
+
+/// Only a digest of 8 bytes has 11 characters before its padding.
+pub fn with_own_elements(xml: Bytes) -> Bytes {
+    const START: &str = "<ChecksumSHA256>";
+    let Some((first, rest)) = str::from_utf8(&xml).ok().and_then(|it| it.split_once(START)) else {
+        return xml;
+    };
+    let renamed = rest.split(START).map(|piece| match piece.find('=') {
+        Some(11) => format!("<ChecksumXXHASH64>{}", piece.replacen("SHA256>", "XXHASH64>", 1)),
+        _ => format!("{START}{piece}"),
+    });
+    renamed.fold(first.to_owned(), |all, piece| all + &piece).into()
+}
+
+/// Whether a request would have a checksum stored that programs of cluster version 12 can't read.
+pub fn is_from_version_13(headers: &HeaderMap) -> bool {
+    let names_it =
+        |name| header(headers, name).is_some_and(|it| it.to_lowercase().ends_with("xxhash64"));
+    headers.contains_key(header_of(Algorithm::Xxhash64))
+        || names_it("x-amz-trailer")
+        || names_it("x-amz-checksum-algorithm")
+}
+
 pub fn fill(fields: [&mut Option<String>; 5], checksum: Option<&Checksum>) {
     for (field, algorithm) in fields.into_iter().zip(ALGORITHMS) {
-        *field = checksum.filter(|checksum| checksum.algorithm == algorithm).map(text);
+        *field = checksum.filter(|it| field_of(it.algorithm) == algorithm).map(text);
     }
 }
 
@@ -84,7 +118,7 @@ pub fn crc_of(algorithm: Algorithm) -> Option<(CrcAlgorithm, usize)> {
         Algorithm::Crc32 => Some((CrcAlgorithm::Crc32IsoHdlc, 4)),
         Algorithm::Crc32c => Some((CrcAlgorithm::Crc32Iscsi, 4)),
         Algorithm::Crc64Nvme => Some((CrcAlgorithm::Crc64Nvme, 8)),
-        Algorithm::Sha1 | Algorithm::Sha256 => None,
+        Algorithm::Sha1 | Algorithm::Sha256 | Algorithm::Xxhash64 => None,
     }
 }
 
@@ -94,6 +128,7 @@ enum State {
     Crc(Box<crc_fast::Digest>, usize),
     Sha1(sha1::Sha1),
     Sha256(sha2::Sha256),
+    Xxhash64(XxHash64),
 }
 
 impl Hasher {
@@ -101,6 +136,7 @@ impl Hasher {
         let state = match crc_of(algorithm) {
             Some((crc, width)) => State::Crc(crc_fast::Digest::new(crc).into(), width),
             None if algorithm == Algorithm::Sha1 => State::Sha1(Digest::new()),
+            None if algorithm == Algorithm::Xxhash64 => State::Xxhash64(XxHash64::with_seed(0)),
             None => State::Sha256(Digest::new()),
         };
         Hasher(algorithm, state)
@@ -111,6 +147,7 @@ impl Hasher {
             State::Crc(crc, _) => crc.update(bytes),
             State::Sha1(sha) => sha.update(bytes),
             State::Sha256(sha) => sha.update(bytes),
+            State::Xxhash64(hash) => hash.write(bytes),
         }
     }
 
@@ -119,6 +156,7 @@ impl Hasher {
             State::Crc(crc, width) => (*crc).finalize().to_be_bytes()[8 - width..].into(),
             State::Sha1(sha) => sha.finalize().to_vec(),
             State::Sha256(sha) => sha.finalize().to_vec(),
+            State::Xxhash64(hash) => hash.finish().to_be_bytes().into(),
         };
         Checksum { algorithm: self.0, digest, parts: None }
     }
@@ -157,6 +195,7 @@ mod tests {
         for (algorithm, value) in ALGORITHMS.into_iter().zip(published) {
             assert!(hex::encode(of(algorithm, "123456789").digest).starts_with(value));
         }
+        assert_eq!(hex::encode(of(Algorithm::Xxhash64, "abc").digest), "44bc2cf5ad770999");
     }
 
     #[test]

@@ -187,7 +187,9 @@ fn may_compose(listed: &[CompletedPart], composite: &Checksum) -> bool {
     let mut hasher = Hasher::new(composite.algorithm);
     for part in listed {
         let mut claims = fields!(part &).into_iter().zip(ALGORITHMS);
-        let Some((Some(claim), _)) = claims.find(|&(_, it)| it == composite.algorithm) else {
+        let Some((Some(claim), _)) =
+            claims.find(|&(_, it)| it == checksum::field_of(composite.algorithm))
+        else {
             return true;
         };
         hasher.update(&BASE64_STANDARD.decode(claim).unwrap_or_default());
@@ -238,7 +240,8 @@ fn choose(saved: &[Part], listed: &[CompletedPart]) -> Result<Vec<Part>> {
         let at = saved.binary_search_by_key(&listed.part_number, |part| Some(part.number as i32));
         let part = &saved[at.ok()?];
         let agrees = |(claimed, algorithm): (&Option<String>, _)| {
-            let found = part.checksum.as_ref().filter(|found| found.algorithm == algorithm);
+            let found =
+                part.checksum.as_ref().filter(|it| checksum::field_of(it.algorithm) == algorithm);
             claimed.as_ref().is_none_or(|claimed| found.is_some_and(|c| checksum::is(c, claimed)))
         };
         let same = listed.e_tag.as_ref()?.value() == hex::encode(part.md5?)

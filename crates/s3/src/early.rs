@@ -120,7 +120,7 @@ pub fn fill_in(mut answer: Response) -> Response {
             let blank = Bytes::from(vec![b' '; blanks.min(1)]);
             return Ok(Some((blank, Some((work, blanks.saturating_sub(1))))));
         };
-        let document = document?;
+        let document = crate::checksum::with_own_elements(document?);
         let spare = (blanks + DOCUMENT).checked_sub(document.len());
         let spare = spare.ok_or(s3_error!(InternalError, "the answer is too long"))?;
         Ok(Some(([&vec![b' '; spare], &document[..]].concat().into(), None)))

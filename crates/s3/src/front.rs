@@ -106,7 +106,7 @@ async fn escape(response: Response) -> Response {
     let body = match body.size_hint().exact() {
         Some(_) => {
             let xml = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-            with_references(with_namespace(xml)).into()
+            with_references(with_namespace(crate::checksum::with_own_elements(xml))).into()
         }
         None => Body::from_stream(body.into_data_stream().map_ok(with_references)),
     };

@@ -95,13 +95,20 @@ impl Archive {
         let server_side_encryption = self.encryption(&headers)?;
         let incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let part = self.save_part(target, input.part_number, incoming, None).await?;
-        let mut output = UploadPartOutput {
+        let output = UploadPartOutput {
             e_tag: etag(&hex::encode(part.md5.await)),
             server_side_encryption,
             ..Default::default()
         };
-        checksum::fill(fields!(output &mut), part.checksum.as_ref());
-        Ok(S3Response::new(output))
+        let mut response = S3Response::new(output);
+        if let Some(it) = &part.checksum {
+            terms::set(
+                &mut response.headers,
+                &checksum::header_of(it.algorithm),
+                &checksum::text(it),
+            );
+        }
+        Ok(response)
     }
 
     /// A stripe has one owner, so the bytes are read and saved again.

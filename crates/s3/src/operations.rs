@@ -69,7 +69,7 @@ const SUBRESOURCES: &str = "?abac ?accelerate ?acl ?analytics \
     ?session ?tagging ?torrent ?uploadId ?uploads ?versionId ?versioning ?versions ?website";
 
 const CHECKSUMS: &str = "x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme \
-    x-amz-checksum-sha1 x-amz-checksum-sha256 x-amz-sdk-checksum-algorithm";
+    x-amz-checksum-sha1 x-amz-checksum-sha256 x-amz-checksum-xxhash64 x-amz-sdk-checksum-algorithm";
 const CHUNKS: &str = "x-amz-trailer x-amz-decoded-content-length";
 const EXPECT: &str = "if-match if-none-match";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match \

@@ -59,7 +59,7 @@ const PART: Content = Elements(&[
     ("ChecksumCRC32C", Optional),
     ("ChecksumCRC64NVME", Optional),
     ("ChecksumSHA1", Optional),
-    ("ChecksumSHA256", Optional),
+    ("ChecksumSHA256 ChecksumXXHASH64", Optional),
     ("LastModified", Ignored),
     ("Size", Ignored),
 ]);

@@ -189,6 +189,8 @@ pub enum Algorithm {
     Crc64Nvme,
     Sha1,
     Sha256,
+    /// From cluster version 13.
+    Xxhash64,
 }
 
 /// A checksum that an S3 client asked for.

@@ -72,6 +72,33 @@ class Multipart(Case):
             self.assertEqual(self.complete(parts, ChecksumCRC32=expected)["ChecksumCRC32"], expected)
             self.check(b"".join(datas))
 
+    def test_xxhash64_is_checked_and_shown_wherever_a_checksum_is(self):
+        """boto3 can't work it out alone. These are the published values for `abc` and for nothing."""
+        abc, other = ({"ChecksumXXHASH64": base64.b64encode(bytes.fromhex(it)).decode()} for it in ("44bc2cf5ad770999", "ef46db3751d8e999"))
+
+        def shown(answer):
+            return {name: it for name, it in answer.items() if name.startswith("Checksum") and name != "ChecksumType"}
+
+        self.refused("BadDigest", self.put, "whole", b"abc", **other)
+        self.assertEqual(shown(self.put("whole", b"abc", **abc)), abc)
+        self.assertEqual(shown(self.s3.head_object(**self.at("whole"), ChecksumMode="ENABLED")), abc)
+        self.assertEqual(shown(self.s3.copy_object(**self.at("copy"), CopySource=self.at("whole"))["CopyObjectResult"]), abc)
+
+        self.refused("InvalidRequest", self.begin, ChecksumAlgorithm="XXHASH64", ChecksumType="FULL_OBJECT")
+        self.begin(ChecksumAlgorithm="XXHASH64")
+        copied = self.s3.upload_part_copy(**self.upload, PartNumber=2, CopySource=self.at("whole"))["CopyPartResult"]
+        saved = self.s3.upload_part(**self.upload, PartNumber=1, Body=b"abc", **abc)
+        self.assertEqual([shown(it) for it in (copied, saved, *self.s3.list_parts(**self.upload)["Parts"])], [abc] * 4)
+        part = {"PartNumber": 1, "ETag": saved["ETag"]}
+        self.refused("InvalidPart", self.complete, [part | other])
+        made = shown(self.complete([part | abc]))
+        self.assertEqual(shown(self.complete([part | abc])), made)
+        digest, parts = made["ChecksumXXHASH64"].split("-")
+        self.assertEqual(parts, "1")
+        self.put("digest", base64.b64decode(abc["ChecksumXXHASH64"]), ChecksumXXHASH64=digest)
+        found = self.s3.get_object_attributes(**self.at("a"), ObjectAttributes=["Checksum", "ObjectParts"])
+        self.assertEqual([shown(found["Checksum"]), shown(found["ObjectParts"]["Parts"][0])], [{"ChecksumXXHASH64": digest}, abc])
+
     def test_an_upload_is_listed_until_it_is_aborted(self):
         begun = []
         for _ in range(3):
