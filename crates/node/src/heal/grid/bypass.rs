@@ -172,14 +172,18 @@ impl<'a> Bypass<'a> {
         }
     }
 
+    /// As [`Pass::patience_under`], but longer on full processors.
+    fn patience_under(&self, waited: Duration) -> Option<Duration> {
+        let is_starved = self.pass.is_starved(self.availability);
+        let least = if is_starved { PATIENCE_WHEN_STARVED } else { Duration::ZERO };
+        (least <= waited).then(|| Some(self.pass.patience_under(waited)?.max(least)))?
+    }
+
     /// Notes the survivors that are slow, and gives the helpers that the others are waiting for.
     async fn look(&self) -> Vec<LatePeer> {
         let Bypass { pass, availability, .. } = self;
         let longest = self.calls.lock().iter().map(|it| it.began.elapsed()).max();
-        let least =
-            if pass.is_starved(availability) { PATIENCE_WHEN_STARVED } else { Duration::ZERO };
-        let patience = longest.filter(|&it| it >= least).and_then(|it| pass.patience_under(it));
-        let Some(patience) = patience.map(|it| it.max(least)) else { return vec![] };
+        let Some(patience) = longest.and_then(|it| self.patience_under(it)) else { return vec![] };
         let _turn = pass.node.healing.looking.lock().await;
         let mut calls = self.calls.lock().clone();
         calls.retain(|it| it.began.elapsed() >= patience);
@@ -252,7 +256,31 @@ impl Lateness {
 
 #[cfg(test)]
 mod tests {
+    use protocol::{Code, Epoch, StripeSet, Volume};
+
     use super::*;
+    use crate::heal::{log::RepairLog, stand_in};
+
+    #[tokio::test]
+    async fn on_full_processors_a_large_volume_looks_for_slow_peers_only_after_a_long_wait() {
+        // Whether it looks after 10 s, and after 20.
+        for (nodes, is_full, expected) in
+            [(300, true, [false, true]), (300, false, [true; 2]), (50, true, [true; 2])]
+        {
+            let code = Code::grid(nodes, 10, 5).unwrap();
+            let (node, roster) =
+                (stand_in::node(code, "".into()), stand_in::first_roster(code, ""));
+            if is_full {
+                node.pacer.fill_processors();
+            }
+            let repair = RepairLog::default().begin(Volume(0), Epoch(1), &Default::default());
+            let pass = Pass::new(&node, node.joined().unwrap(), &repair, Default::default());
+            let availability = AvailabilityMap::new(Volume(0), StripeSet::new(), roster);
+            let bypass = Bypass::new(&pass, &availability);
+            let looks = [10, 20].map(|it| bypass.patience_under(Duration::from_secs(it)).is_some());
+            assert_eq!(looks, expected, "{nodes} nodes");
+        }
+    }
 
     #[test]
     fn a_helper_is_slow_after_one_long_wait_or_many_short_ones_but_not_for_a_few() {
