@@ -71,3 +71,11 @@ The peak, of 6 to 7 cores in seconds 6 to 12, is the sums for the crashed leaver
 **The backlog also begins before any of that.** Uploads that began in the change's first 2 s took nine times the calm's time, while repair had under one core.
 
 The profile of repair is flat. Handshakes' arithmetic is about 8 s, and copying from the kernel in reading back 5. Most of the rest is wakings: a small sum wakes each of five helpers' threads three times.
+
+[Answering those fetches from the page cache](patches/cached-repair-reads.patch) would spare two of the three. The threads for such reads took 12 CPU s, so that is about the most that it can gain, with as much again for their callers' wakings.
+Its one run was a machine's first, and says nothing. It also moves reads from under the disk's watchdog, so it stays a patch until it is measured.
+
+## Not run
+
+`busy-change`, its pinned form and `gray-failures` need a quiet machine, and had none. Three runs of `gray-failures` at a load of up to 1,000, without these changes, all failed: uploads timed out even before the first fault.
+Nothing here is aimed at [C5](bugs/C5.md)'s narrow link, and that bug stays open.
