@@ -1,6 +1,6 @@
 # peak-ledger: uploads collapse at the peak if the ledger's primary is slow
 
-**Fixed,** as far as one machine can show. An outage, with no wrong answer. **Found** [on 500 machines](../redesigns-on-machines.md#b-a-change-on-500-machines), at 4,000 uploads a minute, with a third to a half of the primary's four cores stolen, and round trips of 2 ms.
+**Fixed:** a [second run on 500 machines](../a-thousand-machines.md) didn't collapse so, though it showed [starved-ledger](starved-ledger.md). An outage, with no wrong answer. **Found** [on 500 machines](../redesigns-on-machines.md#b-a-change-on-500-machines), at 4,000 uploads a minute, with a third to a half of the primary's four cores stolen, and round trips of 2 ms.
 
 **How it showed.** These are medians in the calm, in s, on gateways that had idle cores:
 
