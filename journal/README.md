@@ -229,6 +229,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 
 ## Figures on one machine
 
+- [figures-0.3](figures-0.3.md): every timed run of the release, beside 8a78b3d5 and the bars.
 - [after-the-redesigns](after-the-redesigns.md): the main job timed with the new upload path, pacing, leases and encryption.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [benchmarks-ledger](benchmarks-ledger.md): keeping the books of 40 PB, without its bytes.
@@ -242,7 +243,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 
 ## Figures on separate machines
 
-- [a-thousand-machines](a-thousand-machines.md): the brief's own test.
+- [a-thousand-machines](a-thousand-machines.md): the brief's test on the 500 that could be had, and why it missed its bars.
 - [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns.
 - [where-time-goes](where-time-goes.md): a change on 500 machines, phase by phase, beside its limit.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.

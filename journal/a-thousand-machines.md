@@ -13,7 +13,7 @@ One machine can't say. There the ledger is no round trip away, no peer is slower
 The collapse behind the ledger has gone, and so have the late new machines. What is left is that **one starved machine is felt:** a ledger machine by every editor, a gateway by its own, and a storage machine by the bound.
 
 ace5d2fe, one run of each, on the [same layout](redesigns-on-machines.md#b-a-change-on-500-machines) and by the same method. 160 of 2,000 nodes were replaced, and 30 of those were destroyed with their machines within 11 s of the switch.
-In brackets is 38fdf67a, on other machines, with about twice as much on each node. So the two columns' changes were lighter than those. It took 237 core-hours.
+In brackets is 38fdf67a, on other machines, with about twice as much on each node. So these changes were lighter. It took 237 core-hours.
 
 | | 400 uploads a minute | 4,000 a minute |
 | --- | --- | --- |
@@ -24,16 +24,16 @@ In brackets is 38fdf67a, on other machines, with about twice as much on each nod
 | uploads in the calm: p50; p99 | 0.43; 1.8 s (0.43; 1.9) | 1.3; **67 s** (2.4; 73) |
 | in the change | 0.54; **4.3 s** (0.69; 3.6) | 1.8; **61 s** (60; 93) |
 | the ratio of the p99s | **2.41** (2.06) | none that means anything |
-| the longest stall | **5.1 s** | **96 s** |
+| the slowest upload | **5.1 s** | **96 s** |
 | uploads that gave up | none of 882 | **475 of 16,196** (7,134 of 20,861) |
-| stolen in the change: ledger machines; gateways; storage | 4 to 62% for 10 s at a time on one, and at most 10% on the others; 9%; 7% | 4, 50 and 1%; 1 to 58%; 9% |
+| stolen in the change: ledger machines; gateways; storage | 14% on average; 9%; 7% | 4, 50 and 1%; 1 to 58%; 9% |
 | read back | all, and `fsck` was clean | all. We didn't wait for `fsck` |
 
 The peak's latencies are of the twenty gateways' own loads. The usual load, which went through all of them, had p99s of 13 and 22 s, and none of it gave up.
 
 ## Why each bar was missed
 
-**At 400 a minute, one wait of 4 s.** The twelve slowest requests all began 50 to 52 s after the switch, on twelve gateways, and certificates were among them. Just then the host withheld 69% of the machine that had the synchronous standby and a coordinator.
+**At 400 a minute, one wait of 4 s.** The twelve slowest requests all began 50 to 52 s after the switch, on eleven gateways, and certificates were among them. Just then the host withheld 69% of the machine that had the synchronous standby and a coordinator.
 That coordinator reported 2.4 s under the ledger's lock in its next sample, where the other two reported 0.4. Without the uploads of those 7 s the p99 is 2.2 s, a ratio of 1.24. That is an explanation, and not a pass: a change lasts days, and machines do stall. It is [starved-ledger](bugs/starved-ledger.md).
 The slowest upload of the switch's first 10 s took 2.7 s.
 
@@ -52,6 +52,6 @@ All others had finished at 121 s. The change ended by giving up on it, with 22 s
 
 ## What we would try next
 
-- A coordinator that finds itself slow under the lock hands its decisions to another, as [a slow ledger](slow-commits.md) already has one coordinator sequence. And a standby that is starved of processors gives up its role, as one with [a sick disk](sick-disks.md) does.
+- A coordinator that finds itself slow under the lock hands its decisions to another, which [was turned down](slow-commits.md) for slow disks. And a standby that is starved of processors gives up its role, as one with [a sick disk](sick-disks.md) does.
 - Loads that go through all gateways, as editors' would behind a balancer, and a gateway that turns unready when it is starved.
 - The ledger's machines had 4 cores, with a coordinator on each. [The manual](../docs/sizing.md) asks for 16, and 8 more for a coordinator.

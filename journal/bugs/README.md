@@ -1003,6 +1003,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [warden-5](warden-5.md) | fixed | a standby that has heard of a lost timeline never follows the next primary |
 | [fresh-copy](fresh-copy.md) | fixed | a copy of a new object is refused just after all nodes have restarted |
 | [peak-ledger](peak-ledger.md) | fixed | uploads collapse at the peak if the ledger's primary is slow |
+| [starved-ledger](starved-ledger.md) | open | one starved machine of the ledger stalls every upload for seconds |
 | [late-memos](late-memos.md) | fixed | a scan is refused if the ledger is lost just after it has caught up |
 | [last-slice](last-slice.md) | fixed | a sound successor's last slice stalls among sick nodes, and the change is late |
 | [waited-commit](waited-commit.md) | fixed | a commit that had waited for the ledger certified a blob that was lost meanwhile |

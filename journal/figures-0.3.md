@@ -1,0 +1,31 @@
+# The figures of release 0.3
+
+Every run is here. Unless it says otherwise, release builds ran in turn with 8a78b3d5's on an idle virtual machine of 32 AMD cores, with disks in memory. [Separate machines](a-thousand-machines.md), [hard disks](hard-disk-week.md) and [MinIO](hashing-once.md) have their own pages.
+
+## A request on 1,000 nodes
+
+0d8fdf19, on PostgreSQL with four gateways, three runs each. The objects were 3,001 of 1 KB. Processor time is the whole cluster's, net of idle.
+
+| | 8a78b3d5 | now | the bar |
+| --- | --- | --- | --- |
+| HEAD on one connection: p50, ms | 100, 102, 102 | 1.6, 1.8, 1.6 | a twentieth: met |
+| HEADs a second by 32 clients, each key for the first time | 314, 314, 313 | 5,984, 5,995, 6,100 | ten times, and 5,000: met |
+| their p99, ms | 119, 122, 119 | **21, 23, 20** | 10: missed in that half second, which includes connecting |
+| the next 3 s, on the same keys: a second; p99 | 313; 126 to 136 | 7,415 to 7,707; 9.4 to 9.7 | |
+| calls for a lone put of 1 MB | 2,230 to 2,250 | 1,345 to 1,360 | 1,450: met |
+| for an S3 put | 3,465 to 3,505 | 1,585 to 1,615 | 1,650: met |
+| a lone put's p50, ms | 39, 43, 40 | 31, 32, 29 | no slower: met |
+| a master of 900 MB up: CPU s | 32.9, 20.7, 19.3 | 11.1, 10.6, 10.5 | 0.6: met, at 0.51 |
+| its calls to certify | 37 | 1 | a fifth: met |
+| down: CPU s | 14.0, 11.2, 11.3 | 5.3, 4.7, 5.0 | 0.6: met, at 0.45 |
+
+## Long uploads through a fault
+
+0d8fdf19, on a machine with a load of 240 to 770. `put`, the AWS CLI, rclone and curl with a link each sent 600 MB on their defaults, and the fault struck halfway. There were three runs of each fault.
+**All 36 uploads succeeded at the first try, and were read back whole.** The link alone takes 40 s.
+
+| fault | seconds | the most that was sent, of 600 MB; the bar is 690 |
+| --- | --- | --- |
+| the primary loses its power | 43 to 52 | 601 |
+| the ledger is cut off for two minutes | 145 to 170 | 607 |
+| a fifth of the nodes is cut off for 20 s | 43 to 53 | 601 |
