@@ -297,3 +297,45 @@ And the rules in [the promise check's patch](patches/check-version-13.patch), of
 | `stale-standby` | Stricter: it must catch up with no operator, and every blob is still read | |
 | samples of ciphertext | As strict for their subjects. They go by what looks random, so they may take in other encrypted bytes | |
 | V11 waits up to 15 s | The list is as exact. An abort may be that late, and one that comes wrongly after the first match is missed, as before | |
+
+## After 0d8fdf19
+
+These verdicts come from **reading alone,** by a model that wrote none of the changes. Nothing was built or run, so the remedies are untried. None of the changes was found to hide a loss of confirmed data.
+
+### Looser or narrower
+
+| change | was the old test wrong? | what now passes | what would make it as strict |
+| --- | --- | --- | --- |
+| 8548171a: the simulator forgets slivers that only retired nodes have | Yes. The new certificate never counted that sliver | **Looser** than it need be. It forgets them for every stripe, confirmed before the loss or not. And it does so at the next new epoch that it sees. A failover's catch-up is noted 3 s after it has ended, so there that is a later, ordinary switch. The count against the certificate stays, so a stripe still can't fall below it unseen | Set `is_recovered` only in `restore.rs`, and forget only for stripes that no editor had a certificate for |
+| 65d80776: a catch-up may bring back a purged blob for a while | It asked more than [the design](bugs/B4.md) gives. But only the journal says so, and promise 19 says that a deleted blob is served only while the ledger is out of reach | **Looser** in when, and stricter in the status. The old test showed a real limit: a blob that has had 410 is back for one more grace, a week by default | State it in promise 19's conditions and the known issues, with an expected failure. Or answer 410 only once the nodes have the purge's row |
+| b959be96: two tests in `starting_over.rs` get ten tries | Yes, since a pass need not wait for every answer | **Looser.** One good try in ten is enough, the pass need no longer fail, and no third pass is run. That a starved successor never goes round is stricter. So it isn't shown that answers are kept on a busy machine, which is their purpose | In every try, demand `failed`, and that the second pass asks no node that answered the first, but for the sum's |
+| d9f82ebd: back-1's keys have bytes of their own | Not shown. Neither the commit nor the journal says how it failed | As strict on `undelete`, but **narrower:** no versions share a blob. Its comment suggests that many puts of the same bytes were too slow | Record the failure, and time such puts against 8a78b3d5 |
+| 8a4195f5: commit-6's put hangs up | Yes. Its answer now waits for the ledger | **Narrower.** Its 503 used to show that it had been held up. Now the script passes even if it never reached the link | Have the control demand that the put took effect |
+| 8a4195f5: operator-1's script | Its set-up is out of date | **Looser.** If a snapshot has brought the bucket back, it passes with no trigger. The fix keeps its own test | Keep the gateway from saving a snapshot, and restore the check of the set-up |
+| 8a4195f5: filler-2 and recovery-2d rebuild their own ledger too | Yes. A rehearsal now fences it | The same verdicts, but **narrower:** no ledger runs on behind a rehearsal | Demand the fence's refusal first |
+| 8a4195f5: fill-1 leaves out the record of edits | Yes, as `fill` is defined | Stricter on the rest, at 2% for 5%. Nothing limits how far `status` is below the file system's figure | |
+| the planted bug `rule-3-old-report` names a unit test | No | **Looser.** 138 seeds missed it, so the simulator no longer shows that it guards that rule | A storm that delivers a report after the next switch |
+| b003ad63: the disk's judged tests run by themselves | No | The same limits, loads and seeds. They meet a busy machine less often, which [is still a bug](bugs/C5.md) | |
+
+### As strict, or stricter
+
+- **The mirror's two tests** follow [a change of behaviour](bugs/mirror-undeletes.md), and `Deletions` demands the new one. A copy no longer mends a deletion by itself. The manual doesn't say that mirroring back after a rebuild may need `--overwrite`.
+- **The scripts** of tokens-2, vote-2, third-3 and keeper-2 have the same verdicts. keeper-2 may now give any `--abandon` flag, but still reads the blob.
+- **They follow the product, and are as exact:** the tests of pacing, numbering, `recent_rows.rs`, hash lists, the bound's time for edits, `node_secrets.rs`, the store's layout and the alerts. The crash at the worst moment has the same limit, and one exemption fewer.
+- **Wider:** D12's test, `groups.rs` (whose 17th step redraws its sequence), `go_back_with`, and the storms, of which one now shares extents.
+
+### What 8a78b3d5 had
+
+Of its 39 tests whose names are missing, three only changed their form or name, and most are judged above. So are the limits that were taken out. These are the rest.
+
+| test | successor |
+| --- | --- |
+| `a_retry_that_follows_a_rebuild…` | `across_a_rebuild.py` demands it on real processes, for a delete |
+| `s5cmd_keeps_its_copies_when_a_listing_fails` | `s5cmd.rs` |
+| `only_references_that_would_be_refused…` | It went with its code. The XML reader's tests have such references |
+| `a_locked_master_whose_rows_have_expired…` | It is an expected failure again, for a cluster with no snapshot |
+| `a_blob_that_was_deleted_in_a_gap…` | Only with a snapshot. **Still missing** without one |
+| the two assertions of `narrow_marks.rs` | They are back, in `fleet/tests.rs` |
+
+Three changed lines of `promises.toml` have an exception. One is in a new promise, about detours. One is stricter, since a deleted blob is no longer served for a second. The third rewords which late upload gets 503.
+The manual now counts a revoked token's *commands* under what no server can do, though [recovery-8b](bugs/recovery-8b.md) names a design that would refuse them. That part is an open bug, and is listed as one too.
