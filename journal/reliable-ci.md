@@ -103,3 +103,72 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 - **Each change to the code deals the simulator's seeds anew, and most deals find something.** Three builds in a row each failed one or two seeds, for different causes. So a green run says little about the next commit. Run the seeds before each merge, and trace what they find.
 - **The first phase is far longer than the replay's.** It ended 12 minutes after the build, with the pressure near the gate's 40% and the cores 44% idle at one look. The second is as long as the disk's lane, 11 minutes.
   So for 18 minutes the disk's lane has to begin in the first phase, or be shorter. The record has not been refreshed from these runs.
+
+## Why it takes 25 minutes, and not 18
+
+0d8fdf19 passed all 3,277 on a quiet machine, in 1,511 s.
+
+| | s | processor time |
+| --- | --- | --- |
+| the build | 209 | |
+| ordinary tests in real time, beside the simulator | 692 | 8,765 s, and 7,022 for all that computes |
+| the judged tests and the six drills | 374 | 4,790 s |
+| the disk's five judged tests, alone | 236 | 645 s |
+
+The plans below were replayed with that run's times as the truth, a pressure of 30%, and a seed at 0.82 of a core. The plan that ran gives 1,306 s after the build, where the run took 1,302.
+
+| plan | computing ends | all ends, in s after the build | with the build |
+| --- | --- | --- | --- |
+| the old record, and a core for each 120 s of a simulator's job | 601 | 1,306 | 25.2 min |
+| a fresh record | 553 | 1,301 | 25.2 |
+| **the old record, and a core for each 300 s** | 558 | 1,308 | 25.3 |
+| both | 494 | 1,304 | 25.2 |
+| a fresh record, and the disk's five beside the other tests | 553 | 1,163 | 22.9 |
+| both, and the disk's five beside the other tests | 494 | 1,128 | 22.3 |
+
+- **The lane for real time is the limit, and no order changes that.** It has half of the cores, and is full for 1,070 s. We had guessed that the simulator held the run up, since its lane stood nearly idle for two minutes while the hundred seeds waited for 13 cores.
+  Narrower jobs end that wait, and gain nothing by themselves. They were kept, since that lane ended within 12 s of the other, and would be the limit once it has a few more tests.
+- **The three minutes from running the disk's tests beside others were not taken.** At a pressure of 98% `a_leaver_and_a_helper_lose_index_files` was late in two runs of three. With the cores that it wants it passed four of four.
+  They had run alone only because the record was stale, so a fresh one would have put them beside 16 cores of clusters. The plan now says that they run alone.
+- **18 minutes need the tests to have 25 cores all the time,** where the judged ones are given 16 so that they pass. The other way is to drop a third of the clusters' work, and that is spread thin: the middle cluster test takes 5.4 s of processor time, and only the ten changes take over 310.
+  The build and the tests' waits were not changed.
+
+## Before 0.3.0
+
+The tests in real time were run at a pressure of 83 to 99%, with new seeds, and the newest most often.
+
+RUNS
+
+| failure | cause |
+| --- | --- |
+| `a_successor_gets_the_record…`, in 1 run of 7 | **The product,** by reading. A predecessor that had just crashed used up the successor's turn, so the next page came from the ledger too, and a short record could end before another node was asked. The next is now asked at once. It then passed 30 of 30 |
+| a node "ended" a second before its first log line, seen once by another run | **The product,** by reading. `local` published the pid of a forked child that had yet to run, and so still had blanks for arguments. The drill took it for a stranger. Any judged test that adds nodes could meet that. The blanks are now filled in before the fork. No test forces that moment |
+| `an_abort_a_deletion_and_a_catch_up…`, in most runs | The test. A purge in the ledger's last seconds is lost with it, and made again |
+
+### What CI leaves out
+
+**The 480 scripts of fixed bugs,** on a release build of 37c2e275: 466 passed, and no bug had come back.
+
+| of the other 14 | |
+| --- | --- |
+| slots-2, read-flood, stress-2, grid-1 | They judge speeds, and failed at a pressure of 98%. Each passed once it had the cores that it wants |
+| tokens-2, vote-2, commit-6 | They waited for a refusal, but an upload now waits for the ledger. Their clients now give up |
+| filler-2, recovery-2d | A rehearsed rebuild now fences the real ledger, which they rebuild too |
+| keeper-2 | It looked for its bytes on disks that are now encrypted. It tries each node |
+| third-3 | It rebuilt a cluster that had never stored anything. That is refused, with the misleading words that none of its nodes answers |
+| operator-1 | The catalog's snapshot now brings the bucket back, so the script no longer reaches its case. It only judges the outcome |
+| fill-1 | The record of edits takes 1.4 KB of a node for each small blob, where 8a78b3d5's took 0.9, and as much again is kept spare. `fill` counts neither as data. The script now leaves them out too, and allows 2% where it had allowed 5 |
+| back-1 | It put the same bytes 1,000 times, and each time they are checked on 1,000 shards. 8a78b3d5 ran out of time too. Each key now has its own |
+
+Those ten pass now. They were not tried on programs that have their bugs. A script that rebuilds from a backup now mostly catches up, and so may pass without the scan that it was written for. Only keeper-2 and third-3 were made to scan again.
+
+**The 40 planted bugs,** on 0d8fdf19, are all found. No patch was stale.
+
+| found by | bugs |
+| --- | --- |
+| the first seed | 14 |
+| 2 to 10 seeds | 14 |
+| 12 to 24 seeds | `rule-1-old-committee`, `rule-2-closed-lease`, `unvouched-denial`, `partition-replaces`, `uncallable`, `bad-sector` |
+| 106 seeds | `rule-7-failed-sync` |
+| the tests that they named already | `rule-4-tenure`, `rule-5-unproved`, `missed-uploads` |
+| a unit test, which they name now | `rule-3-old-report` and `refused-reads`. Some 135 seeds missed each, where 8 and 12 had found them on e345fdc. Why was not traced |
