@@ -135,9 +135,16 @@ The plans below were replayed with that run's times as the truth, a pressure of 
 
 ## Before 0.3.0
 
-The tests in real time were run at a pressure of 83 to 99%, with new seeds, and the newest most often.
+The tests in real time were run on disks in memory, at a pressure of 83 to 99%, with new seeds, and the newest most often.
 
-RUNS
+| built from | what ran | passed | failed |
+| --- | --- | --- | --- |
+| 0d8fdf19 | the 390 that are newer than 185ee113, three times | 1,168 | 2: the late changes above |
+| 21a2d19a | half of the clusters, the scripts and `in_process`, and its new tests six times | 574 | 7: those below, and one for a package that the test's copy lacked |
+| e1f8b33f | the other half | 511 | 1, below |
+| d9f82ebd, with the fix of the fork | 117 of the 157 that are judged or about repair, and the new tests eight times | 197 | none |
+| the same, with the cores that they want | the six drills, the ten changes, and those with a leaver's lost index | 6 | none |
+| 16ce74b5 | its new tests | 50 | none |
 
 | failure | cause |
 | --- | --- |
