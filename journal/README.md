@@ -90,7 +90,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.
 - [time-left](time-left.md): estimating when a change will end.
 - [pacing-a-change](pacing-a-change.md): spreading a change over the time that crashes would not need, and what it costs the processors.
-- [what-a-change-waits-for](what-a-change-waits-for.md): the stages of the slowest uploads in a change, and where its processor time goes.
+- [what-a-change-waits-for](what-a-change-waits-for.md): the stages of the slowest uploads in a change, and where its processor time goes. **Partly superseded** by [the-switch](the-switch.md) and [a-change-on-full-processors](a-change-on-full-processors.md).
 - [the-switch](the-switch.md): why uploads waited for their mark in a switch's first second, and what shortened that.
 - [a-change-on-full-processors](a-change-on-full-processors.md): passes that keep their answers, an even pace, and why no pace meets the bar at the peak.
 - [tail-latency](tail-latency.md): how the ledger left a change's slowest uploads, and what priorities would gain. **Superseded** by [what-a-change-waits-for](what-a-change-waits-for.md).
@@ -230,21 +230,21 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 ## Figures on one machine
 
 - [figures-0.3](figures-0.3.md): every timed run of the release, beside 8a78b3d5 and the bars.
-- [after-the-redesigns](after-the-redesigns.md): the main job timed with the new upload path, pacing, leases and encryption.
+- [after-the-redesigns](after-the-redesigns.md): the main job timed with the new upload path, pacing, leases and encryption. **Superseded** by [figures-0.3](figures-0.3.md).
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [benchmarks-ledger](benchmarks-ledger.md): keeping the books of 40 PB, without its bytes.
 - [sizing](sizing.md): the measurements and the arithmetic behind the sizes for 40 PB, and what could make them wrong.
-- [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
-- [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
-- [fleet-figures](fleet-figures.md): an earlier timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
-- [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
-- [benchmarks-0.1](benchmarks-0.1.md): every run of release 0.1, beside Ceph and the first working version. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
-- [benchmarks-earlier](benchmarks-earlier.md): every timed run before those. **Superseded** by [the current benchmarks](../docs/benchmarks.md).
+- [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses. **Superseded** by [figures-0.3](figures-0.3.md).
+- [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss. **Superseded** by [figures-0.3](figures-0.3.md).
+- [fleet-figures](fleet-figures.md): an earlier timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out. **Superseded** by [figures-0.3](figures-0.3.md).
+- [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss. **Superseded** by [figures-0.3](figures-0.3.md).
+- [benchmarks-0.1](benchmarks-0.1.md): every run of release 0.1, beside Ceph and the first working version. **Superseded** by [figures-0.3](figures-0.3.md).
+- [benchmarks-earlier](benchmarks-earlier.md): every timed run before those. **Superseded** by [figures-0.3](figures-0.3.md).
 
 ## Figures on separate machines
 
 - [a-thousand-machines](a-thousand-machines.md): the brief's test on the 500 that could be had, and why it missed its bars.
-- [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns.
+- [redesigns-on-machines](redesigns-on-machines.md): power cuts, silent machines and the same change, after the redesigns. **Partly superseded** by [a-thousand-machines](a-thousand-machines.md), for the change.
 - [where-time-goes](where-time-goes.md): a change on 500 machines, phase by phase, beside its limit.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
 - [separate-machines](separate-machines.md): the questions about 0.2 that one machine can't answer, and the runs that did. **Superseded** by [redesigns-on-machines](redesigns-on-machines.md).
