@@ -213,6 +213,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [attacks-on-version-13](attacks-on-version-13.md): what independent tests found in the new order of uploads, the mirror and catching up.
 - [attacks-on-keys-and-rights](attacks-on-keys-and-rights.md): what an independent test tried on the keys, rights, quotas, sign-on, the rewrite and expiry.
 - [attacks-on-the-upload-path](attacks-on-the-upload-path.md): what an independent test found in late certification, detours and read leases.
+- [attacks-on-the-last-changes](attacks-on-the-last-changes.md): what an independent test tried on the ledger's batches, shared extents, handing edits on, the switch and kept answers.
 - [operators-trials](operators-trials.md): those faults again, a rolling upgrade from 0.2.0 and back, and nodes that fail in a rebuild.
 - [changed-tests](changed-tests.md): whether eight tests that fixes changed were wrong before, and are as strict now.
 - [loosened-tests](loosened-tests.md): a verdict on each test and promise that was loosened, and what restores it.
