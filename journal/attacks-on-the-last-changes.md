@@ -44,3 +44,5 @@ No answer was wrong, and no log had a message that a process couldn't read. With
 ## Not shown
 
 Whether a pass ever went by a kept answer in the runs with 270 nodes, since no metric counts that. Their changes took about 20 s three times and at most 32 s once, against a bound of 20 s, and one with 0d8fdf19 took 18 s. On that machine this says nothing of lateness. Versions, locks, scopes, the mirror, real hard disks and Patroni were not tried.
+
+The script is [a patch](patches/attacks-on-the-last-changes.patch).

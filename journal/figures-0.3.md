@@ -29,3 +29,7 @@ Every run is here. Unless it says otherwise, release builds ran in turn with 8a7
 | the primary loses its power | 43 to 52 | 601 |
 | the ledger is cut off for two minutes | 145 to 170 | 607 |
 | a fifth of the nodes is cut off for 20 s | 43 to 53 | 601 |
+
+## Installing
+
+46121276 was installed by `cargo install --locked --git`, from a local URL and outside the checkout. Its Debian package was installed by `dpkg` on an overlay of the machine, and `shardtide demo` passed from there. Neither was a fresh machine.
