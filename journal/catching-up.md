@@ -114,7 +114,7 @@ Nothing could be deleted yet. Patroni's rule 6, which keeps a server that lacks 
 - Giving up destroys nothing at once. There is one exception. If a ledger that had gone back gave two stripes one number, and the readable one can't be copied, `--abandon-volumes` deletes the other at once.
 - `--abandon-volumes` is also the answer if over f shards are missing though all the nodes are listed, and `--abandon-blobs` if the blob was deleted in lost edits.
 - A request for the certificate of a blob on under n − f shards gets 503 until it has healed.
-- Deleted blobs stay deleted. One whose grace ended in the ledger's last seconds, or before `upgrade --finish`, is back for one more grace.
+- Deleted blobs stay deleted. One whose grace ended in the ledger's last seconds, or before `upgrade --finish`, is back for one more grace, which is [an open bug](bugs/lost-purge.md).
 - Two copies of the ledger may run at once. Only one of them confirms edits, and the nodes keep proof of which. An edit of the other is skipped, and named, if it would undo a confirmed one of the same key, bucket, hold, token or setting. Its other edits take effect, as any that got 503 may. So do its revocations, and whatever makes a lock stronger.
 - Prefer a backup of the copy that served, or one from before they parted, since the other may have dropped a delete marker or a bucket's settings. If it has, the rebuild scans, and puts the catalog's snapshot in its place. Before `upgrade --finish` there is none.
 - If both have confirmed edits of one thing, which takes more than f failed shards, the later by their clocks stands, and the rebuild names it. Edits that release 0.2.0 made go by the clocks too, unless a snapshot has been taken since.

@@ -18,6 +18,6 @@ A replay can't drop the blob at that row, since a later one may upload it again,
 and those that still have it are dropped afterwards. After a fork, a purge that no attestation covers is skipped: the copy that served may have given the blob a new grace.
 
 **What is left.** No answer waits for that row. Nodes get it with the next edit, or when they next fetch, which one or another does ten times a second in a large fleet and every 5 s in the smallest.
-If the ledger is lost before that, the blob is back for one more grace. It is also back, and held, if the rebuild lacks edits, since one of those may have uploaded it again.
+If the ledger is lost before that, the blob is back for one more grace, which is [an open bug](lost-purge.md). It is also back, and held, if the rebuild lacks edits, since one of those may have uploaded it again.
 
 **Tests.** `a_blob_that_was_deleted_since_the_backup_stays_deleted` was expected to fail. `a_stale_copy_of_the_ledger_ends_no_grace` and `a_cluster_of_version_12_records_no_purge` are new.

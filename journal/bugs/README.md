@@ -14,6 +14,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | | | **Open, with a test that is expected to fail** | | |
+| [lost-purge](lost-purge.md) | open | A blob that has had 410 is back for another grace after a catch-up | `known_bug_a_blob_that_was_purged_just_before_a_catch_up_stays_deleted` | a fix would have denials wait for the purge's row |
+| [recovery-8b](recovery-8b.md#a-command-while-too-few-nodes-answer) | open | A token whose revocation was lost gives a command while no node answers | `known_bug_a_revoked_token_gives_no_command_though_no_node_answers` | a fix would need the join secret in an emergency |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
