@@ -32,7 +32,7 @@ By reading, it found the documents too sure in two places, and corrected them:
 
 Take a process that hears no node and no other ledger. To it, a ledger that has lost a revocation is the same, bit for bit, as one on which the token was never revoked. So it answers both alike.
 
-- `status` and an operator's commands must work with every node down, since that is when they are needed. So they take the token in both cases.
+- `status` must work with every node down, since that is when it is needed. So it takes the token in both cases. An operator's commands do too, but needn't: that is [an open bug](#a-command-while-too-few-nodes-answer).
 - A gateway must go on serving the blobs that it has looked up while the ledger is away. So one that has missed the revocation, and [whose nodes have too](F4.md), serves them in both cases.
 
 ## A gateway that had seen the revocation
@@ -49,7 +49,7 @@ A check before every request would find no more: a gateway that is in touch sees
 
 The first attempt asked the nodes for their lists of revocations. Its test failed, since those come only with heartbeats, and are in memory. It is the mark that a revocation waits for.
 
-So a revoked token works only on a gateway that has never seen the revocation, and has yet to hear the nodes. That is the case which no design could avoid, but for the second or two after a gateway was cut off, which any revocation takes.
+So a revoked token works only on a gateway that has never seen the revocation, and has yet to hear the nodes. Commands apart, that is the case which no design could avoid, but for the second or two after a gateway was cut off, which any revocation takes.
 
 **Test.** `a_gateway_that_has_seen_a_revocation_keeps_it_and_a_new_one_asks_the_nodes`.
 
@@ -63,6 +63,6 @@ At first every command paid them. On a starved machine the drill's operator then
 
 **Not built: taking only the join secret until the check has passed.** That would close the rest for commands. But `epoch advance --trust-ledger` with an admin's token is the documented way out when over 2f shards are gone and the coordinators have restarted, and that is just when the check can't pass.
 
-**Left** is the limit above: no node that has the revocation answers anybody.
+**Open.** A revoked token still gives a command if no node that has the revocation answers anybody. That design would refuse it, so it is a bug, and no limit.
 
 **Tests.** `one_node_is_enough_to_stop_its_command`, and `known_bug_a_revoked_token_gives_no_command_though_no_node_answers`, which is expected to fail.
