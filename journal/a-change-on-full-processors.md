@@ -21,7 +21,7 @@ Both hold only in volumes of 256 nodes or more. In smaller ones a query of all i
 | Telling by how long repair's own threads wait for a processor | A node that only waits for a slow peer still wakes for its timers, and so looks starved too. That is by reasoning |
 | Keeping answers after every pass | A pass that waits for others' copies would not see them arrive |
 
-In a test, a pass that follows a failed one asks at most 5 nodes, where it asked all 324. **The gain was not measured on a fleet:** on one machine only about 20 passes start over, so that can't show it.
+In a test, three failing passes that each ask 324 nodes now ask at most 12 of them twice. **The gain was not measured on a fleet:** on one machine only about 20 passes start over, so that can't show it.
 
 ## An even pace
 

@@ -1,6 +1,6 @@
 //! Tests of what a pass does to a large volume's other nodes when its own calls fail or are late.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ use crate::{Node, answer::each};
 /// A moving shard's leaver has a number that is so much higher.
 const OLD: u32 = 1000;
 
-/// The nodes that have had an inventory query.
-type Queries = Arc<Mutex<BTreeSet<NodeId>>>;
+/// How many inventory queries each node has had.
+type Queries = Arc<Mutex<BTreeMap<NodeId, usize>>>;
 
 /// The successor to shard 0, in a volume of 300 nodes where every twelfth shard moves. Its peers answer
 /// inventory queries, and refuse all else.
@@ -30,7 +30,7 @@ async fn successor(has_leaver: bool) -> (Arc<Node>, MissingSet, Queries) {
     let (stripe, _) = stand_in::stripe(code);
     let inventory = |queries: Queries, calls: Many<InventoryQuery>, _: Bytes| {
         each(calls, move |InventoryQuery { node, stripes, .. }| {
-            queries.lock().insert(node);
+            *queries.lock().entry(node).or_default() += 1;
             let is_new = node.0 < OLD && node.0.is_multiple_of(12);
             let lacks_primary = if is_new { stripes } else { StripeSet::new() };
             let shards = vec![Shard((node.0 % OLD) as u16)];
@@ -64,36 +64,41 @@ async fn successor(has_leaver: bool) -> (Arc<Node>, MissingSet, Queries) {
     (node, missing, queries)
 }
 
-/// On a busy machine a pass may not wait for every answer, so both tests allow for several.
-const TRIES: usize = 10;
+/// The peers run on the test's own thread. So with a clock that goes on only as that thread does, no
+/// busy machine can make their answers late.
+fn run_the_clock_by_turns() {
+    const TURN: Duration = Duration::from_millis(1);
+    tokio::time::pause();
+    host::spawn(async {
+        loop {
+            std::thread::sleep(TURN);
+            tokio::time::advance(TURN).await;
+        }
+    });
+}
 
 #[tokio::test]
-async fn a_pass_that_starts_over_asks_again_only_the_nodes_of_the_sums_that_failed() {
+async fn passes_that_fail_ask_again_only_the_nodes_of_the_sums_that_failed() {
+    run_the_clock_by_turns();
     let (node, missing, queries) = successor(false).await;
     let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
-    let fail = async |answers| {
+    let mut answers = Arc::default();
+    for _ in 0..3 {
         let pass = Pass::new(&node, node.joined().unwrap(), &repair, Brief::default());
         let pass = pass.knowing(answers);
         // So that it asks everyone.
         pass.note_misled();
-        pass.run(missing.clone()).await;
-        (pass.answers_to_keep(), std::mem::take(&mut *queries.lock()))
-    };
-    let mut counts = vec![];
-    for _ in 0..TRIES {
-        let (answers, first) = fail(Arc::default()).await;
-        let (_, second) = fail(answers).await;
-        // A sum has four terms.
-        if first.len() > 300 && (4..=5).contains(&second.len()) {
-            return;
-        }
-        counts.push([first.len(), second.len()]);
+        assert!(pass.run(missing.clone()).await.failed);
+        answers = pass.answers_to_keep();
     }
-    panic!("each pair of passes asked so many nodes: {counts:?}");
+    let queries = queries.lock();
+    let asked_again = queries.values().filter(|&&it| it > 1).count();
+    assert!(queries.len() > 300 && (4..=12).contains(&asked_again), "{queries:?}");
 }
 
 #[tokio::test]
 async fn an_overdue_successor_goes_round_its_leaver_unless_its_own_processors_are_full() {
+    run_the_clock_by_turns();
     for is_full in [false, true] {
         let (node, missing, _) = successor(true).await;
         if is_full {
@@ -101,11 +106,7 @@ async fn an_overdue_successor_goes_round_its_leaver_unless_its_own_processors_ar
         }
         let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
         let brief = Brief { copy_until: Some(Instant::now()), ..Brief::default() };
-        let mut went_round = false;
-        for _ in 0..TRIES {
-            let pass = Pass::new(&node, node.joined().unwrap(), &repair, brief);
-            went_round = went_round || pass.run(missing.clone()).await.went_round;
-        }
-        assert_eq!(went_round, !is_full);
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, brief);
+        assert_eq!(pass.run(missing).await.went_round, !is_full);
     }
 }
