@@ -4,7 +4,8 @@ so the bucket is missing. An editor's tool makes it again, as rclone does before
 ledger is rebuilt from it, as the rebuild advises. That says that it has every edit. But the bucket has lost its versioning and its
 Object Lock, a locked version gives NoSuchVersion, and an editor's plain delete removes another.
 
-The one thing that is not an operator's own: the 40 days are stood for by moving the stopped ledger's clock on.
+Two things are not an operator's own. The 40 days are stood for by moving the stopped ledger's clock on. And the ledger is made
+like one that has just been upgraded: its old edits have expired, and a trigger keeps it from having a snapshot of the catalog.
 
 CONTROL=1 makes a bucket of another name."""
 import datetime
@@ -16,9 +17,13 @@ import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../lib"))
-from base import CONTROL, say
+from base import CONTROL, SetUp, say
 from rebuild_rig import Fleet, main, rebuild_abandoning, until
 from two_ledgers_rig import GRID, ask, client, rebuild, serve, stop_and_restore
+
+
+def sql(ledger, statements):
+    subprocess.run(["sqlite3", ledger, statements], check=True)
 
 
 def case(folder):
@@ -36,7 +41,9 @@ def case(folder):
 
     say("40 days pass, in which the nodes are replaced")
     fleet.stop_all(signal.SIGTERM)
-    subprocess.run(["sqlite3", f"{folder}/ledger/ledger.db", "UPDATE head SET clock_ms = clock_ms + 40 * 86400000"], check=True)
+    sql(f"{folder}/ledger/ledger.db", "UPDATE head SET clock_ms = clock_ms + 40 * 86400000;"
+        "DELETE FROM edits WHERE id < (SELECT saved FROM edits_head);"
+        "CREATE TRIGGER no_snapshot BEFORE INSERT ON snapshot_pieces BEGIN SELECT RAISE(ABORT, 'no snapshot'); END")
     fleet.start_nodes(old := list(fleet.nodes))
     serve(fleet)
     until("an edit", lambda: fleet.put(b"a recent edit"))
@@ -44,6 +51,7 @@ def case(folder):
     fleet.replace(old)
     time.sleep(3)
     backup = fleet.backup()
+    sql(backup, "DROP TRIGGER no_snapshot")
     fleet.stop_all()
     fleet.nodes = {name: address for name, address in fleet.nodes.items() if name not in old}
 
@@ -53,9 +61,9 @@ def case(folder):
     fleet.token = until("a token", lambda: fleet.token_by_secret("admin-2"))
     until("the token", fleet.status)
     editor = client(fleet, fleet.cli("token", "create", "editor", "--role", "write").stdout.strip())
-    # If a gateway has had time for a snapshot of the catalog, the bucket is back already.
-    say("the master gets", ask(editor.get_object, **master))
-    ask(editor.create_bucket, Bucket="other" if CONTROL else "reels")
+    if ask(editor.get_object, **master) != "NoSuchBucket":
+        raise SetUp("the nodes still had the old edits, or a snapshot")
+    editor.create_bucket(Bucket="other" if CONTROL else "reels")
     say("after a rebuild with no backup, an editor has made a bucket")
 
     stop_and_restore(fleet, backup)

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from base import CONTROL, isolate, verdict
+from base import CONTROL, give_up, isolate, verdict
 from clock_rig import Cluster, held_up, s3_clients, send
 from outage_rig import Proxy
 from s3_client import value
@@ -48,6 +48,8 @@ held_up(link, lambda: a("DELETE", "/kept/cut", query={"versionId": version}), la
 if CONTROL:
     link.heal()
     time.sleep(3)
+    if (found := value(b, "/reels/replaced")) != b"a draft":
+        give_up(f"the put was never held up in the link: its key gets {found}")
 
 adder.must("PUT", "/kept/cut", b"a master")
 tags = b"<Tagging><TagSet><Tag><Key>state</Key><Value>keep</Value></Tag></TagSet></Tagging>"
