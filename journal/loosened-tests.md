@@ -339,3 +339,19 @@ Of its 39 tests whose names are missing, three only changed their form or name, 
 
 Three changed lines of `promises.toml` have an exception. One is in a new promise, about detours. One is stricter, since a deleted blob is no longer served for a second. The third rewords which late upload gets 503.
 The manual now counts a revoked token's *commands* under what no server can do, though [recovery-8b](bugs/recovery-8b.md) names a design that would refuse them. That part is an open bug, and is listed as one too.
+
+### What was restored
+
+Nobody but their author has checked these.
+
+| change | now | what was run |
+| --- | --- | --- |
+| 8548171a | **Not restored,** but the remedy is [a patch](patches/stricter-judge-of-rebuilds.patch), which has yet to pass all of CI's seeds. With it only a rebuild forgets a retired node's slivers, and only of stripes that no editor had a certificate for | The 12 seeds of `lost-ledgers`, and 64 of six other cases. All passed |
+| 65d80776 | It is an open bug, [lost-purge](bugs/lost-purge.md), with an expected failure. Promise 19 is unchanged, and the cluster test still waits for the second purge | 30 runs |
+| b959be96 | **Restored** to the old assertions, with one try. The remedy could still fail on a busy machine, where a pass with too few answers rightly asks everyone again. So the tests' clock now goes on only as their thread does | 300 runs, 20 at a time on two busy cores, and six that were frozen again and again for 1 to 5 s |
+| commit-6 | **Restored** in the control, which demands that the put took effect. The run with the trigger still can't tell by itself | Both, on 46121276 |
+| operator-1 | **Restored,** with its check of the set-up. To prevent the snapshot was not enough, since rows now expire only behind one. So the script also removes the old rows, as version 12 did | Both, on 46121276. Not on a program that has the bug |
+| d9f82ebd | **Not restored,** so no versions share a blob there. The old script runs out of time on a busy machine, with 8a78b3d5 too. Puts of the same bytes are [no slower than they were](bugs/back-1.md) | Both programs in turn |
+| a revoked token's commands | The manual has them only as a bug | |
+
+**Not restored:** filler-2, recovery-2d, fill-1, `rule-3-old-report`, b003ad63, and the test of a blob that was deleted in a gap with no snapshot.

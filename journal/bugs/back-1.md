@@ -21,3 +21,13 @@ The editors' page shows a row for each of those versions, and its button for all
 **Cost.** A field in `Spell`, which is not stored. After a purge, plain `undelete` exits with 1 where 0.2.0 exited with 0. After the purge of a single key it needs `--since`.
 
 **Script.** [undelete-after-a-purge-brings-back-drafts.py](../../tests/regression/versions/undelete-after-a-purge-brings-back-drafts.py).
+
+**Why its keys have bytes of their own** (d9f82ebd). With the same three values in every key it makes about 1,100 puts of known bytes, each of which is checked on every shard. On a busy machine it then ran out of its 190 s, once with 46121276 and once with 8a78b3d5.
+Such puts have not become slower. These are the seconds that 72 puts took, eight at a time, on ten nodes. The two programs took turns, three times each with two rounds, at a load of 100 to 140 on 32 cores.
+
+| | bytes of their own | the same bytes |
+| --- | --- | --- |
+| 8a78b3d5 | 0.7 to 1.4 | 2.2 to 3.8 |
+| 46121276 | 0.8 to 1.2 | 2.1 to 3.7 |
+
+Nor does the time grow with a blob's names. Side by side, at a load of up to 250, three batches of 252 took 26, 32 and 27 s with the old program, and 26, 31 and 26 s with the new. No quiet machine was tried.
