@@ -306,6 +306,83 @@ The other failures were the check's, and [the patch](patches/check-version-13.pa
 
 Each scenario now ends by comparing `usage` with the listings, which always agreed.
 
+## 0.3.0
+
+**No certified blob was lost or denied within f, and no wrong byte or stale answer was sent.** A grace can end a second early, and three bugs showed: [hash-lists](bugs/hash-lists.md), which is fixed, [young-gateway](bugs/young-gateway.md) and [ten-names](bugs/ten-names.md).
+[A second patch](patches/check-0.3.patch) lists 39 more promises, has rules for 38 of them, and adds 39 scenarios. The machine's load was 200 to 900 in the first run, up to 470 in the second, and about 100 in the last.
+
+| commit | seed | scenarios | requests | faults | changes | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0d8fdf19, the dev profile | 101001 | the 183 older ones | 618,074 | 2,012 | 429 | C3 and K3 broke, and six did not end |
+| ace5d2fe | 102001 | all 220 that there were | 697,392 | 2,257 | 544 | All ended, and 258 rules held. **C1 and B11 broke** in one, by young-gateway |
+| 46121276 | 103001 | 157 of 222, first those near what had changed | 519,427 | 1,625 | 398 | **D1 broke** in one. A4 and V10 did by the check's mistake. 11 more were stopped for lack of time |
+
+The last build's `--version` still named ace5d2fe, though it had the later code. The new scenarios had first run on 0d8fdf19, 37c2e275 and a draft of shared extents, on seeds 101002 to 101007.
+
+| promise | what happened | why |
+| --- | --- | --- |
+| K3, that `fsck` is clean within 120 s | On 0d8fdf19 it hadn't ended in three scenarios with Red Stuff, and three more ran out of time, much of it in `fsck`. So did three of six that were repeated on 37c2e275 | [slow-fsck](bugs/slow-fsck.md), on full processors. All held once that was fixed |
+| C3 | On 0d8fdf19 a change took 50 s of 34 in `churn-grid-hdd-sqlite`, and one 26 s of 21 in `chaos-thousand-shards` | Likely [full processors](bugs/C5.md): sound nodes were still at work. That is not proved. None was late on 37c2e275 or ace5d2fe |
+| 0.3/H1 | `put --mhl` exited with 0 for three damaged deliveries | [hash-lists](bugs/hash-lists.md). The scenario failed before the fix, and passes since |
+| C1, B11 | 14 requests got 503 in 3 s, in `f-in-every-epoch-redstuff` | [young-gateway](bugs/young-gateway.md) |
+| D1, the grace | In `stale-plain-sqlite` a dropped blob got 410 after 1.76 s, of a grace of 2 s. It did so in both runs of seed 103001, and on 37c2e275 | Its grace began just after the ledger had been locked for 3 s, while a coordinator was frozen. By reading, that one moves the ledger's clock on by up to 1 s when it thaws (`ClockOffset`, in `ledger/src/database.rs`), so a grace can be a second short. 8a78b3d5 has that rule too. **It is not fixed** |
+
+### What is newly promised
+
+The patch's `PROMISES-0.3.md` has each one. Most scenarios do some work before or during each *ordeal*, and verify all so far after it.
+The ordeals are a change with a crash, a failover to a standby that lacks the work, a catch-up from a backup, and the loss of the ledger after a snapshot.
+
+| IDs | promises | scenarios |
+| --- | --- | --- |
+| U1, U2 | A begun upload outlasts the ledger's outage, and a new one gets 503 | `flowing` |
+| O1, O2 | Uploads go round up to 2f shards, and what they save is kept. The rule allows 10 s, where about 3 are promised | `detours-*` |
+| L1 | No stale answer under a read lease, with processes paused for about its length | `leases-*` |
+| C1 to C3 | Catching up, by command or by itself, and the snapshot | the ordeals; `owners-recoveries-*` and `studio-recoveries-*`, whose lost work is a storm, a change or a detour |
+| X1 to X4 | Disks show nothing; keys and secrets change; a recovery key is enough; a missing key deletes nothing | `ciphertext-*` |
+| P1 to P3 | The rewrite of 8a78b3d5's blobs ends, and changes no fact about them | `rewrite-*`; `stale-plain-*`, which then restores a backup from before the upgrade |
+| G1 to G3, S1, S2 | Rights, groups and sign-ins fit a model, and what is taken away stays away and ends its transfers | `rights-*`, `ended-transfers` |
+| Q1 to Q3 | Quotas hold in a race, refuse nothing else, and `usage` adds up | `quotas-*` |
+| R1 to R3 | The record has just the reads that were made, in ten ways, and only auditors see it | `reads-*` |
+| R4 to R6 | A revoked link in nine spellings, networks at eight doors, and `--no-links` | `links-*` |
+| Y1 | Rules expire just what is due, and `undelete` brings it back | `expiry-*` |
+| M1, M2 | The whole mirror has every bucket and version, and no right that has been taken away | `whole-mirror-*` |
+| Z1, Z2 | A folder's ZIP, and the page's search in Chromium | `zips-*` |
+| N1 | `events --post` misses nothing, through refusals, redirects and restarts | `posts-*` |
+| H1 | `put --mhl` | `deliveries` |
+| D1, D2 | Small blobs outlast their neighbours, and the record of edits outlasts every node | `neighbours-*` |
+
+By hand, a ZIP of 4.5 GB with a file of 4.4 GB passed `unzip` and Python's test, and 19 respellings of a hash list were read rightly.
+**Not checked:** the wait of 4 s when a lease's nodes fail, an answer that waits for 30 minutes, and what needs scale, packages or a real issuer. The new rules are a scenario's own observations, and have no self-test.
+
+### Changes to the check
+
+The four rules that [were too wide](loosened-tests.md#after-cc34f8d3) are narrower, and D5 and S6 have six more doctored histories. **Nobody else has read any of this yet.** Those marked * allow more than they did.
+
+| rule or scenario | now |
+| --- | --- |
+| D5 | A completion takes effect within its own request. It may leave in place the value of a plain write that overlapped its upload, or of a copy or a conditional write that may have followed one. A first draft lacked that last part, and wrongly objected twice |
+| S6 | The 400 must say that a later upload has passed it, and the pause must be that of the rival's own gateway |
+| 0.2/D12 | Only a key of which the model has removed several versions by ID may be kept |
+| 0.2/W9 | The other write must also have begun before the completion ended |
+| 0.2/A4* and A8* | An upload in parts may be gone if the ledger was rebuilt or caught up meanwhile, as the manual says. A8 knew that only of a rebuild, and only for writes |
+| `studio-skews`* | A gateway whose clock was far out is left alone for 2.5 s, and not 1.5, since libfaketime takes up to 2 s to set it right. It had once given 403 after 1.8 s |
+| `sick-nodes-flash`, and hung disks* | Reads of the page cache don't hang: see [hung-silent](bugs/hung-silent.md) |
+| `days`* | The rule that must be refused has a date, since one with days is now accepted. It waits up to 30 s, and not 15: a marker that a rule has just left alone seems to take a second pass, and those are 10 s apart. V10 broke twice on seed 103001, and held on it with that wait |
+
+The new scenarios' own first mistakes were these. Expiry takes both the date and the ledger's clock. A scan's spare copies count as plain until `abandon-after`. 8a78b3d5 refuses a completion that has been passed.
+And a proxy's copy of a request took effect again when the ledger's clock was moved by a day meanwhile, though after a real day its signature would have expired.
+
+### The earlier repros
+
+Of the 132 scripts for 0.2.0's bugs, 124 were gone on ace5d2fe. All 17 for those of 8a78b3d5 were gone on 46121276. On 37c2e275 one of those got 503, and couldn't set its case up.
+
+| the other eight | |
+| --- | --- |
+| public-3, public-5 | They sign with version 2, which is now refused. Their adapted copies in tests/regression passed on 46121276 |
+| commit-6, tokens-2 | They expect a put to give up, where it now waits for the ledger. Their adapted copies passed too |
+| backup-8, tokens-6 | **Not run:** they need programs of older releases, which weren't at hand |
+| grid-1, stress-2 | **Not judged.** They time a change, and need idle processors. grid-1 showed, with 88 s for a bound of 69 and no core idle, and stress-2 found the machine too busy |
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.

@@ -1016,3 +1016,5 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [mirror-undeletes](mirror-undeletes.md) | fixed | a mirror undoes a deletion, or the removal of a tag, at the second site |
 | [slow-fsck](slow-fsck.md) | fixed | `fsck` takes six times as long on small blobs |
 | [hung-silent](hung-silent.md) | the check's | a node whose flash disk hangs is shown as `silent` |
+| [young-gateway](young-gateway.md) | open | a gateway that has just started refuses overwrites for 3 s when nodes die |
+| [ten-names](ten-names.md) | open | a search of the reads by name can miss a download |
