@@ -308,14 +308,18 @@ Each scenario now ends by comparing `usage` with the listings, which always agre
 
 ## 0.3.0
 
-**No certified blob was lost or denied within f, and no wrong byte or stale answer was sent.** A grace can end a second early, and three bugs showed: [hash-lists](bugs/hash-lists.md), which is fixed, [young-gateway](bugs/young-gateway.md) and [ten-names](bugs/ten-names.md).
+**No certified blob was lost or denied within f, and no wrong byte was sent.** A grace can end a second early, and three bugs showed: [hash-lists](bugs/hash-lists.md), which is fixed, [young-gateway](bugs/young-gateway.md) and [ten-names](bugs/ten-names.md).
 [A second patch](patches/check-0.3.patch) lists 39 more promises, has rules for 38 of them, and adds 39 scenarios. The machine's load was 200 to 900 in the first run, up to 470 in the second, and about 100 in the last.
 
 | commit | seed | scenarios | requests | faults | changes | result |
 | --- | --- | --- | --- | --- | --- | --- |
 | 0d8fdf19, the dev profile | 101001 | the 183 older ones | 618,074 | 2,012 | 429 | C3 and K3 broke, and six did not end |
 | ace5d2fe | 102001 | all 220 that there were | 697,392 | 2,257 | 544 | All ended, and 258 rules held. **C1 and B11 broke** in one, by young-gateway |
-| 46121276 | 103001 | 157 of 222, first those near what had changed | 519,427 | 1,625 | 398 | **D1 broke** in one. A4 and V10 did by the check's mistake. 11 more were stopped for lack of time |
+| 46121276 | 103001 | 167 of 222, first those near what had changed | 535,767 | 1,705 | 409 | **D1 broke** in one. A4 and V10 did by the check's mistake. |
+
+Eleven more scenarios of the last run were spoiled, since their disk was unmounted by mistake. Their refusals are not counted.
+**But `studio-unmarked`, one of them, had two objections that this may not explain, and neither is traced.** An unmarked try that was 4.5 s late took effect after its retry and a later edit (0.2/W8), which looks like [late-call](bugs/late-call.md).
+And a version that `undelete` had made showed no tag, where the model had one (0.2/V2). That scenario passed on ace5d2fe, with another seed.
 
 The last build's `--version` still named ace5d2fe, though it had the later code. The new scenarios had first run on 0d8fdf19, 37c2e275 and a draft of shared extents, on seeds 101002 to 101007.
 
