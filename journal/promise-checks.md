@@ -318,8 +318,8 @@ Each scenario now ends by comparing `usage` with the listings, which always agre
 | 46121276 | 103001 | 167 of 222, first those near what had changed | 535,767 | 1,705 | 409 | **D1 broke** in one. A4 and V10 did by the check's mistake. |
 
 Eleven more scenarios of the last run were spoiled, since their disk was unmounted by mistake. Their refusals are not counted.
-**But `studio-unmarked`, one of them, had two objections that this may not explain, and neither is traced.** An unmarked try that was 4.5 s late took effect after its retry and a later edit (0.2/W8), which looks like [late-call](bugs/late-call.md).
-And a version that `undelete` had made showed no tag, where the model had one (0.2/V2). That scenario passed on ace5d2fe, with another seed.
+**But `studio-unmarked`, one of them, had two objections that this doesn't explain.** An unmarked try that was 4.5 s late took effect after its retry and a later edit (0.2/W8), which looks like [late-call](bugs/late-call.md), and is not traced.
+And a version that `undelete` had made showed no tag, where the model had one (0.2/V2). A repeated put had made two versions of those bytes, only one with the tag, and the model tells them apart by size alone. That scenario passed on ace5d2fe, with another seed.
 
 The last build's `--version` still named ace5d2fe, though it had the later code. The new scenarios had first run on 0d8fdf19, 37c2e275 and a draft of shared extents, on seeds 101002 to 101007.
 
