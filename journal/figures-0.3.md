@@ -33,3 +33,20 @@ Every run is here. Unless it says otherwise, release builds ran in turn with 8a7
 ## Installing
 
 46121276 was installed by `cargo install --locked --git`, from a local URL and outside the checkout. Its Debian package was installed by `dpkg` on an overlay of the machine, and `shardtide demo` passed from there. Neither was a fresh machine.
+
+## The main job, at 400 uploads a minute
+
+fleet-2000 on 93bf96ef, after one discarded run, on new seeds. Of 2,000 nodes 160 are replaced, and 30 of those crash. The figures are uploads' p50 and p99 in ms. No run had a violation or a warning.
+
+| run | 8a78b3d5: calm | change | ratio | its s, and bound | withheld s | now: calm | change | ratio | its s, and bound | withheld s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 87; 340 | 337; 6,967 | 20 | 23; 46 | **414** | 77; 309 | 213; 1,493 | 4.8 | 27; 45 | **534** |
+| 2 | 105; 377 | 192; 3,005 | 8.0 | 19; 44 | **300** | 84; 384 | 424; 3,010 | 7.8 | 26; 48 | **367** |
+| 3 | 55; 166 | 76; 257 | 1.5 | 19; 44 | 1 | 44; 121 | 59; 205 | 1.7 | 23; 43 | 3 |
+| 4 | 57; 153 | 79; 346 | 2.3 | 17; 41 | 3 | 46; 114 | 53; 139 | 1.2 | 23; 42 | 1 |
+| 5 | 52; 128 | 91; 379 | 3.0 | 18; 41 | 27 | 47; 112 | 60; 233 | 2.1 | 23; 42 | 6 |
+| all, pooled | 62; 338 | 102; 5,945 | 17.6 | | | 54; 296 | 73; 2,233 | **7.5** | | |
+
+**The bar of 1.3 is missed.** Pooled as the bar asks, the ratio is 7.5, which the two runs set in which the host withheld processor time. In the other three it is 1.2 to 2.1, against 1.5 to 3.0.
+Each run's p99 is its second or third slowest upload, of 119 to 227, so the two ranges overlap. The medians are steadier: a change multiplies them by 1.15 to 1.35, against 1.4 to 1.75. The calm is quicker in every quiet run.
+What is left is [an even slowdown while repair runs](the-switch.md), since all nodes share the editors' 32 cores. [The README's plot](../docs/fleet-2000.svg) is of runs 3 to 5, by `scripts/plot journal/benchmarks/series-0.3.txt docs`.
