@@ -35,3 +35,14 @@ Each phase has only 370 to 608 uploads, and each program had one run with 35 to 
 - A whole run at the peak takes 2,950 to 3,240 CPU seconds, against 3,010 and 3,180 in 8a78b3d5's two sound runs. That is 25 cores on average, with the start. So the calm leaves little idle, and pacing has little to spread the change into. Pacing alone did not cure the backlog.
 - The last row is worse than the drafts, though it has forking too. Encryption is the likely cause, since uploads [then hashed twice](hashing-once.md). They were on different machines, so that is a guess.
 - No redesign but pacing has been timed by itself. Nor have faults, busy changes, a master, HEAD or the comparison with MinIO, and nothing new has run on separate machines. [where-time-goes](where-time-goes.md) is still of 8a78b3d5.
+
+## After the marks got their own connections
+
+fleet-rush, three runs in turn after a discarded one, pooled. [figures-0.3](figures-0.3.md) has the release's.
+
+| | calm | change | ratio | each run's p99 in the change | the changes, in s, of about 44 |
+| --- | --- | --- | --- | --- | --- |
+| cc34f8d3 | 461; 828 | 1,234; 6,263 | 7.6 | 7,304; 3,731; 2,821 | 42, 36, 30 |
+| db5fdc10 | 139; 302 | 663; 4,852 | 16 | 5,407; 2,985; 2,869 | 30, 26, 26 |
+
+Only the calm clearly gained, so the ratio rose. The longest stall went from 0.75 s to 1.45. The discarded runs had p99s of 102 and 23 s.
