@@ -90,6 +90,9 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 | a3d90465, from a fresh clone | quiet | 25 min | 1 of 2,996: a catch-up needed a node that `status` had called retired. **The product;** 8b6c61c5 mends it |
 | b244f214, with six redesigns | beside builds and a second run, at 53% pressure | 35 min | 12 of 3,178. Three were the product's: two of admission, and a short upload in a slow failover. Two were pins, and five were tests that raced or misspelt. Two scripts mount over `/srv`, where the clone was |
 | 5d56dde3, in that clone | beside one small build | 24 min, with 3 for the build | 4 of 3,181: the two scripts and the fuzzer's loop again, and **[last-slice](bugs/last-slice.md), since fixed** |
+| 05fbce14 | beside other work | 34 min | [5 of 3,271](ci.md#a-whole-run-of-05fbce14) |
+| 0d8fdf19, from a fresh clone, twice | quiet | 25 min; 25 min 30 s | none of 3,277 |
+| 93bf96ef, from a fresh clone | beside builds and the promise check, at 58% pressure | 33 min 30 s | none of 3,332 |
 
 | failure | cause |
 | --- | --- |
