@@ -50,3 +50,12 @@ fleet-2000 on 93bf96ef, after one discarded run, on new seeds. Of 2,000 nodes 16
 **The bar of 1.3 is missed.** Pooled as the bar asks, the ratio is 7.5, which the two runs set in which the host withheld processor time. In the other three it is 1.2 to 2.1, against 1.5 to 3.0.
 Each run's p99 is its second or third slowest upload, of 119 to 227, so the two ranges overlap. The medians are steadier: a change multiplies them by 1.15 to 1.35, against 1.4 to 1.75. The calm is quicker in every quiet run.
 What is left is [an even slowdown while repair runs](the-switch.md), since all nodes share the editors' 32 cores. [The README's plot](../docs/fleet-2000.svg) is of runs 3 to 5, by `scripts/plot journal/benchmarks/series-0.3.txt docs`.
+
+## The upgrade
+
+- A packaged fleet of a real 8a78b3d5 rolled to 46121276, back and forward again, under load and in changes. It finished the upgrade, lost its primary twice, and was rebuilt from a backup that 8a78b3d5 had taken. No answer was wrong. One run, by `scripts/test-release roll`'s script.
+- The test of `scripts/rolling-trial --from` passed on 93bf96ef, on both ledgers. It had [failed once](attacks-on-the-last-changes.md) on a crowded machine.
+
+## Not timed
+
+0.1 and Ceph were not run again, nor MinIO since [hashing once](hashing-once.md). Nor were `fleet-faults`, `busy-change` and `gray-failures` timed on a quiet machine with this build.
