@@ -51,6 +51,25 @@ fleet-2000 on 93bf96ef, after one discarded run, on new seeds. Of 2,000 nodes 16
 Each run's p99 is its second or third slowest upload, of 119 to 227, so the two ranges overlap. The medians are steadier: a change multiplies them by 1.15 to 1.35, against 1.4 to 1.75. The calm is quicker in every quiet run.
 What is left is [an even slowdown while repair runs](the-switch.md), since all nodes share the editors' 32 cores. [The README's plot](../docs/fleet-2000.svg) is of runs 3 to 5, by `scripts/plot journal/benchmarks/series-0.3.txt docs`.
 
+## At 4,000 a minute
+
+fleet-rush on 230945ac, in the same way. No run had a violation or a warning, or over 5 s withheld.
+
+| run | 8a78b3d5: calm | change | its s, and bound | CPU s | now: calm | change | its s, and bound | CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 468; 903 | 987; 2,657 | 25; 44 | 2,572 | 134; 333 | 269; 913 | 26; 43 | 2,478 |
+| 2 | 461; 712 | 1,218; 4,935 | 30; 45 | 2,819 | 130; 262 | 263; 1,021 | 27; 44 | 2,504 |
+| 3 | 477; 957 | 2,656; 13,002 | 40; 47 | 3,427 | 137; 279 | 983; 3,415 | 27; 44 | 2,667 |
+| pooled, of 4,480 to 6,565 uploads | 469; 893 | 1,601; 10,709 | | | 134; 293 | 333; 3,112 | | |
+
+| the bar | |
+| --- | --- |
+| the calm's p99 is half of 8a78b3d5's | met: 0.33 |
+| the change's is a fifth | **missed:** 0.29 |
+| a ratio of 2 | **missed:** 10.6, against 12. The runs gave 2.7, 3.9 and 12 |
+
+Both phases are about three times as quick, so the ratio has hardly moved. The calm takes most of the 32 cores, and [the change needs more than the rest](a-change-on-full-processors.md) within its bound. Why run 3 built a backlog, and the others didn't, was not traced.
+
 ## The upgrade
 
 - A packaged fleet of a real 8a78b3d5 rolled to 46121276, back and forward again, under load and in changes. It finished the upgrade, lost its primary twice, and was rebuilt from a backup that 8a78b3d5 had taken. No answer was wrong. One run, by `scripts/test-release roll`'s script.
@@ -58,4 +77,4 @@ What is left is [an even slowdown while repair runs](the-switch.md), since all n
 
 ## Not timed
 
-0.1 and Ceph were not run again, nor MinIO since [hashing once](hashing-once.md). Nor were `fleet-faults`, `busy-change` and `gray-failures` timed on a quiet machine with this build.
+0.1 and Ceph were not run again, nor MinIO since [hashing once](hashing-once.md). Nor were `fleet-storm`, `fleet-faults`, `busy-change` and `gray-failures` timed on a quiet machine with this build.
