@@ -24,7 +24,7 @@ calls! {
 }
 
 /// Rises with each release that changes a message, a stored record or the ledger's tables.
-const NEWEST: u16 = 13;
+const NEWEST: u16 = 14;
 /// An older cluster has to be stopped as a whole, and is then raised to this.
 const OLDEST: u16 = 12;
 
@@ -65,6 +65,8 @@ impl fmt::Display for ClusterVersion {
 impl ClusterVersion {
     /// Below it, use nothing that a program of version 12 doesn't know.
     pub const V13: ClusterVersion = ClusterVersion(13);
+    /// Below it, use nothing that a program of version 13 doesn't know.
+    pub const V14: ClusterVersion = ClusterVersion(14);
 
     /// The newest that this program knows.
     pub fn newest() -> ClusterVersion {
