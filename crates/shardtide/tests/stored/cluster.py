@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 
@@ -89,6 +90,15 @@ class Cluster:
         """Without their last use, which this very command changes."""
         listed = json.loads(self.run("token", "list", "--json"))
         return {it["name"]: {field: it[field] for field in it if field != "last_used"} for it in listed}
+
+    def key(self, *words):
+        coordinators = tomllib.loads((self.home / "config/gateway-0.toml").read_text())["coordinators"]
+        return self.run("key", *words, "--secret-file", self.home / "secret", "--coordinators", coordinators)
+
+    def sharing(self):
+        accounts = json.loads(self.run("usage", "--json"))["accounts"]
+        quotas = {f"{it['kind']} {it['name']}": it["quota"] for it in accounts if it["quota"]}
+        return {"groups": json.loads(self.run("group", "list", "--json")), "quotas": quotas}
 
     def hidden(self, bucket):
         return json.loads(self.ok("GET", f"/v1/buckets/{bucket}/hidden"))["versions"]

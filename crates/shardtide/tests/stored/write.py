@@ -1,8 +1,9 @@
 """Has a release of Shardtide fill four small clusters, and packs each into an archive in this folder.
 
-    unshare --net --uts sh -c 'ip link set lo up; hostname example; python3 write.py PROGRAM RELEASE URL'
+    unshare --net --uts sh -c 'ip link set lo up; hostname example; python3 write.py PROGRAM RELEASE URL PLAIN'
 
-URL is that of an empty PostgreSQL database, for one of the four. Run this once for each release, and never again:
+URL is that of an empty PostgreSQL database, for one of the four. PLAIN is the program of 8a78b3d5, which
+begins two of them, so that they have plain blobs too. Run this once for each release, and never again:
 the archives stand for what users have on their disks. Each has the cluster's directory, a backup of the ledger,
 and `saved.json`, which lists what was confirmed. Their secrets and tokens protect nothing.
 """
@@ -164,10 +165,52 @@ def dump(postgres, to):
     subprocess.run(["pg_dump", "--no-owner", "--no-privileges", f"--file={to}", postgres], check=True)
 
 
-def write(cluster, shape, postgres):
-    top = cluster.home.parent
+def pass_a_day(cluster, postgres):
+    """By the ledger's clock, so that a snapshot of the catalog is due."""
+    cluster.local("down")
+    client = ["psql", "--quiet", postgres, "--command"] if postgres else ["sqlite3", cluster.home / "ledger/ledger.db"]
+    subprocess.run([*client, "UPDATE head SET clock_ms = clock_ms + 86400000"], check=True)
+    cluster.local("up", "--detach")
+    wait_until("a snapshot", lambda: cluster.status()["snapshot_age_seconds"] is not None)
+
+
+def share_rights(cluster):
+    cluster.run("group", "set", "show", "--allow", "write:reels-first/a/", "--allow", "read:vault-first")
+    member = cluster.run("token", "create", "member", "--group", "show").strip()
+    for account in "reels-first", "group:show", "token:kept-first":
+        cluster.run("quota", "set", account, "3GB")
+    return member
+
+
+def save_on_a_detour(cluster):
+    """With 2f shards away. Those nodes then come back."""
+    cluster.local("add", 2)
+    cluster.run("settings", "auto-epoch", "30d")
+    away, before = [it for it in cluster.listing()["processes"] if it["name"] in ("node-3", "node-4")], cluster.status()
+    for it in away:
+        os.kill(it["pid"], signal.SIGSTOP)
+    wait_until("an upload", lambda: cluster.http("PUT", "/v1/blobs", content("detour", 700))[0] < 300)
+    blob = save_blob(cluster, "detour", 700)
+    wait_until("status shows it", lambda: any("A volume has opened" in it for it in cluster.status()["warnings"]))
+    for it in away:
+        os.kill(it["pid"], signal.SIGCONT)
+    cluster.finish_change()
+    cluster.run("settings", "auto-epoch", "never")
+    assert cluster.status()["epoch"] == before["epoch"]
+    return blob | {"holds": ["local"]}
+
+
+def write(cluster, shape, postgres, plain):
+    top, program = cluster.home.parent, cluster.program
+    cluster.program = plain if "changing" in shape else program
     cluster.local("up", "--detach", "--nodes", 5, *SHAPES[shape].split(), *(["--ledger", postgres] if postgres else []))
     saved = {"backed_up": fill(cluster, "first", [0, 1, 1025, 9001])}
+    cluster.local("down")
+    cluster.program = program
+    cluster.local("up", "--detach")
+    cluster.run("upgrade", "--finish")
+    saved["recovery_key"], saved["member"] = cluster.key("recovery").split()[0], share_rights(cluster)
+    pass_a_day(cluster, postgres)
     saved["backed_up"]["buckets"]["reels-first"]["parts"] = save_in_parts(cluster, "reels-first", "parts")
     # On flash it takes this many slivers before a node writes slice files. On a hard disk a handoff does.
     saved["deleted"] = save_and_delete(cluster, 150_000_000 if "flash" in shape else 2000)
@@ -184,7 +227,11 @@ def write(cluster, shape, postgres):
     if "changing" in shape:
         cluster.run("repair-rate", "10KB")
         cluster.begin_change("node-1")
+    cluster.key("new")
     saved["later"] = fill(cluster, "second", [5000])
+    if "changing" not in shape:
+        saved["later"]["blobs"].append(save_on_a_detour(cluster))
+    saved["sharing"], saved["keys"] = cluster.sharing(), json.loads(cluster.key("list", "--json"))
     saved["later_uploads"] = begin_uploads(cluster, "reels-second", "later")
     saved["hidden"] |= hide_versions(cluster, "second")
     saved["version"] = json.loads(cluster.run("upgrade", "--json"))["version"]
@@ -201,13 +248,13 @@ def write(cluster, shape, postgres):
             os.kill(process["pid"], signal.SIGKILL)
 
 
-def main(program, release, url):
+def main(program, release, url, plain):
     for shape in SHAPES:
         postgres = url if "postgres" in shape else None
         with tempfile.TemporaryDirectory(prefix="stored-", dir="/tmp") as top:
             cluster = Cluster(program, Path(top, "cluster"))
             try:
-                write(cluster, shape, postgres)
+                write(cluster, shape, postgres, plain)
             finally:
                 cluster.local("down")
             if postgres:
