@@ -130,7 +130,7 @@ class Transfer {
   #upload;
   #observer;
   #slices;
-  /** Its token can't look at the key. The server then refuses to overwrite it, but takes the same file again. */
+  /** Its token couldn't look at the key when the page was loaded. It may have gained rights since. */
   #isBlind;
   hasResumed = false;
 
@@ -156,11 +156,13 @@ class Transfer {
 
   /**
    * Whether the key has this very file, undamaged. Throws if it has another, which may not be replaced.
+   * @param {boolean} [hasClashed] The server has refused to save it, for what the key has.
    * @returns {Promise<boolean>}
    */
-  async isThere() {
-    if (this.#isBlind) return false;
+  async isThere(hasClashed = false) {
+    if (this.#isBlind && !hasClashed) return false;
     const found = await this.#call("HEAD", {}, { headers: { "x-amz-checksum-mode": "ENABLED" } }).catch((error) => {
+      if (hasClashed && error.status === 403) throw new Conflict("");
       if (error.status !== 404) throw error;
     });
     if (!found) {
@@ -172,7 +174,7 @@ class Transfer {
     const hasSize = Number(found.header("content-length")) === this.#upload.file.size;
     if (!(hasSize && checksum && (await this.#hasChecksum(checksum)))) throw new Conflict(etag);
     const id = found.header("x-shardtide-content-id") ?? "";
-    if (await readsAsSafe(id, this.#observer)) return (await isConfirmed(this.#upload, id, this.#observer)) || this.isThere();
+    if (await readsAsSafe(id, this.#observer)) return (await isConfirmed(this.#upload, id, this.#observer)) || this.isThere(hasClashed);
     this.#upload.replaces = etag;
     return false;
   }
@@ -327,7 +329,7 @@ class Transfer {
     const { file, replaces } = this.#upload;
     const attributes = { "content-type": file.type || "application/octet-stream", [MTIME]: String(file.lastModified / 1000) };
     /** @type {Record<string, string>} */
-    const condition = replaces ? { "if-match": replaces } : this.#isBlind ? {} : { "if-none-match": "*" };
+    const condition = replaces ? { "if-match": replaces } : { "if-none-match": "*" };
     while (this.#slices.length === 1) {
       if (await this.#put(file, {}, new AbortController(), { ...attributes, ...condition }).catch(unlessTooLong)) return;
       this.#slices = slicesOf(file, partSize);
@@ -381,7 +383,7 @@ export async function upload(what, observer) {
     await discardTries(what, await transfer.send());
     return "saved";
   } catch (error) {
-    if (error instanceof Failure && error.status === 412 && (await transfer.isThere())) return "saved";
+    if (error instanceof Failure && error.status === 412 && (await transfer.isThere(true))) return "saved";
     // An `add` token can list another token's upload, but can't go on with it (403).
     // Nor can any token complete one that is older than the file that it is to replace (400).
     if (!(error instanceof Failure && [400, 403].includes(error.status) && transfer.hasResumed)) throw error;

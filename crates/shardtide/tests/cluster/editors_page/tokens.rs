@@ -125,3 +125,31 @@ fn a_member_has_each_folders_own_buttons_and_delivers_to_one_that_it_cannot_see(
     let listed = "print([it['Key'] for it in s3.list_objects(Bucket='reels')['Contents']])";
     eventually("it is saved", || boto3(&cluster, listed).contains("in/take.txt"));
 }
+
+#[test]
+fn a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked() {
+    let cluster = with_bucket();
+    let keys = "['in/small', 'in/large']";
+    boto3(
+        &cluster,
+        &format!("for it in {keys}: s3.put_object(Bucket='reels', Key=it, Body='master')"),
+    );
+    shell(&cluster, "echo draft >small; echo | b3sum --raw -l 34000000 >large");
+    let browser = page(&cluster, "vendor --role upload --scope reels/in/");
+    browser.sees("#shown", "You can add files here, but not see them.");
+    browser.choose("#files", &cluster.path("small"));
+    browser.sees("#failed", "already there. Your token can't replace files.");
+
+    cluster.run("token edit vendor --role write").ok();
+    let role = "fetch('/v1/whoami', {headers: {authorization: `Bearer ${sessionStorage.token}`}})
+        .then(it => it.json()).then(it => it.role)";
+    eventually("the gateway knows", || browser.eval(role) == "write");
+    browser.choose("#files", &cluster.path("large"));
+    browser.sees("#failed", "large");
+    shell(&cluster, "echo draft >other");
+    boto3(&cluster, "s3.put_object(Bucket='reels', Key='in/other', Body='master')");
+    browser.choose("#files", &cluster.path("other"));
+    browser.sees("#failed", "other");
+    let sizes = "print([it['Size'] for it in s3.list_objects(Bucket='reels')['Contents']])";
+    assert_eq!(boto3(&cluster, sizes).trim(), "[6, 6, 6]");
+}
