@@ -13,4 +13,4 @@ Already strict, by reading: numbers in a query, in a range and in a form's polic
 
 **Tests.** `every_number_boolean_and_date_is_read_whole` tries each such leaf of the schema. `test_no_number_is_read_in_part` and `test_a_completion_takes_either_root_and_only_whole_numbers` go through a gateway.
 
-**Left.** A rule or a default retention that was misread earlier is stored as it was read. Only its owner can tell.
+**Left.** A rule or a default retention that was misread earlier is stored as it was read. Only its owner can tell, so the upgrade to version 14 [asks](suspect-10.md).

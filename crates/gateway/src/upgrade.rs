@@ -18,6 +18,7 @@ pub async fn upgrade(observer: Observer) -> Answer<Upgrade> {
 #[utoipa::path(post, path = "/v1/upgrade/finish", responses((status = 200, body = Upgrade)))]
 pub async fn finish_upgrade(admin: Admin, Json(call): Json<FinishUpgrade>) -> Answer<Upgrade> {
     let gateway = admin.unscoped()?;
+    let Upgrade { doubts, .. } = gateway.client.call_with_retries(&GetUpgrade {}).await?;
     gateway.client.edit(call).await?;
-    Ok(Json(gateway.client.call_with_retries(&GetUpgrade {}).await?))
+    Ok(Json(Upgrade { doubts, ..gateway.client.call_with_retries(&GetUpgrade {}).await? }))
 }

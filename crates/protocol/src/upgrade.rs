@@ -148,6 +148,19 @@ pub struct Upgrade {
     pub version: ClusterVersion,
     /// Every coordinator and gateway that `status` lists, and every node that hasn't retired.
     pub processes: Vec<ProcessVersion>,
+    /// What the finish leaves to its owner to confirm. Only the finish's own answer has them afterwards.
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
+}
+
+/// The settings of a bucket that an earlier release may have misread.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Doubt {
+    pub bucket: String,
+    /// The IDs of lifecycle rules. The finish disables them.
+    pub rules: Vec<String>,
+    /// The default retention, which may be too short. It stays in force.
+    pub retention_days: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -180,7 +193,7 @@ impl Upgrade {
             let (name, needed) = (name.clone(), running || holds_shards);
             ProcessVersion { role, name, version, release: None, running, needed }
         });
-        Upgrade { version: fleet.version, processes: processes.collect() }
+        Upgrade { version: fleet.version, processes: processes.collect(), doubts: vec![] }
     }
 
     /// The newest that any running process knows.

@@ -98,7 +98,11 @@ fn parse(given: LifecycleRule) -> Result<Rule> {
     };
     let filter = match (given.prefix, given.filter) {
         (Some(_), Some(_)) => fail!(MalformedXML, "a rule has a prefix or a filter, but not both"),
-        (None, filter) => parse_filter(filter.unwrap_or_default())?,
+        // A client may have dropped one that was misspelt.
+        (None, None) => {
+            fail!(MalformedXML, "a rule needs a Filter; an empty one covers the whole bucket")
+        }
+        (None, Some(filter)) => parse_filter(filter)?,
         (prefix, None) => Rule { prefix, has_bare_prefix: true, ..Rule::default() },
     };
     let (versions, uploads) =
@@ -136,18 +140,29 @@ fn parse_filter(filter: LifecycleRuleFilter) -> Result<Rule> {
     let tags = tag.map(|tag| vec![tag]);
     let one =
         LifecycleRuleAndOperator { object_size_greater_than, object_size_less_than, prefix, tags };
+    if and.as_ref().is_some_and(has_no_condition) {
+        fail!(MalformedXML, "an And needs conditions");
+    }
     let all = and.unwrap_or(one);
     let (least, most) = (all.object_size_greater_than, all.object_size_less_than);
     if least.is_some_and(|it| it < 0) || most.is_some_and(|it| it <= least.unwrap_or(0)) {
         fail!(InvalidArgument, "no size is within the filter's bounds");
     }
+    // As in S3, a tag that is only a key matches the empty value.
+    let with_value = |tag: Tag| Tag { value: tag.value.or(Some(String::new())), ..tag };
+    let tags = all.tags.into_iter().flatten().map(with_value);
     Ok(Rule {
         prefix: all.prefix,
-        tags: tagging::parse(all.tags.unwrap_or_default(), tagging::MOST_OF_OBJECT)?,
+        tags: tagging::parse(tags, tagging::MOST_OF_OBJECT)?,
         larger_than: least.map(|size| size as u64),
         smaller_than: most.map(|size| size as u64),
         ..Rule::default()
     })
+}
+
+fn has_no_condition(and: &LifecycleRuleAndOperator) -> bool {
+    let size = and.object_size_greater_than.or(and.object_size_less_than);
+    size.is_none() && and.prefix.is_none() && and.tags.as_ref().is_none_or(Vec::is_empty)
 }
 
 fn check(rule: &Rule) -> Result<()> {

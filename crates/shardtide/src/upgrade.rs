@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use protocol::upgrade::{FinishUpgrade, Upgrade};
+use protocol::{
+    ClusterVersion,
+    upgrade::{Doubt, FinishUpgrade, Upgrade},
+};
 use reqwest::Method;
 
 use crate::{
@@ -32,7 +35,10 @@ impl Command {
         if self.finish {
             let (api, call) =
                 (api.for_commands().await?, FinishUpgrade { version: upgrade.target() });
-            upgrade = api.tell(Method::POST, "/v1/upgrade/finish", &call).await?;
+            let finished: Upgrade = api.tell(Method::POST, "/v1/upgrade/finish", &call).await?;
+            // The answer to a retry has none.
+            let doubts = if finished.doubts.is_empty() { upgrade.doubts } else { finished.doubts };
+            upgrade = Upgrade { doubts, ..finished };
         }
         self.output.show(&upgrade, describe(&upgrade))
     }
@@ -66,5 +72,24 @@ fn describe(upgrade: &Upgrade) -> String {
     let is_left_behind = upgrade.processes.iter().any(|it| !it.running && it.version < target);
     let warning = "Start those that are not running only with a program that knows version";
     lines.extend(is_left_behind.then(|| format!("{warning} {target}.")));
+    lines.extend(describe_doubts(&upgrade.doubts, upgrade.version >= ClusterVersion::V14));
     lines.join("\n")
+}
+
+fn describe_doubts(doubts: &[Doubt], is_finished: bool) -> Vec<String> {
+    let mut lines = vec![];
+    for Doubt { bucket, rules, retention_days } in doubts {
+        let disabled =
+            if is_finished { "is now disabled" } else { "will be disabled by the finish" };
+        lines.extend(
+            rules.iter().map(|id| format!("  {bucket}: the lifecycle rule {id} {disabled}")),
+        );
+        lines.extend(
+            retention_days.map(|it| format!("  {bucket}: the default retention's days are {it}")),
+        );
+    }
+    let advice = "An earlier release may have misread these, by losing a filter or taking 1,000 for 1. \
+        Read each back, and after the finish set it again as it should be:";
+    let advice = (!lines.is_empty()).then(|| advice.into());
+    advice.into_iter().chain(lines.into_iter().map(printable)).collect()
 }

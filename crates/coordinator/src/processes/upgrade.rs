@@ -32,7 +32,10 @@ impl Coordinator {
 
     pub(crate) async fn upgrade(self: Arc<Self>, _: GetUpgrade) -> Result<Upgrade, RpcError> {
         let prefetches = vec![Prefetch::document(DOCUMENT)];
-        let mut upgrade = self.ledger.transact(prefetches, |txn| survey(txn).boxed()).await?;
+        let asked = self.ledger.transact(prefetches, |txn| {
+            async { Ok(Upgrade { doubts: txn.doubts().await?, ..survey(txn).await? }) }.boxed()
+        });
+        let mut upgrade = asked.await?;
         for it in &mut upgrade.processes {
             it.release = self.processes.directory.release(it.role, &it.name);
         }
@@ -71,6 +74,5 @@ async fn raise(txn: &mut Txn, version: ClusterVersion) -> ledger::Result<()> {
         return Err(RpcError::Invalid(why).into());
     }
     version.check_known().map_err(RpcError::invalid)?;
-    txn.fleet_mut().version = version;
-    Ok(())
+    txn.raise_version(version).await
 }

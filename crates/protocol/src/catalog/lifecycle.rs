@@ -59,6 +59,19 @@ impl Rule {
         }
     }
 
+    /// Whether a program of version 13 or older may have stored more than its owner meant to remove. Those took
+    /// a missing filter for an empty one, and before 13 they read `1,000` as 1.
+    pub fn may_be_misread(&self) -> bool {
+        let size = self.larger_than.or(self.smaller_than);
+        let has_filter = self.prefix.is_some() || !self.tags.is_empty() || size.is_some();
+        // Only version 13 and later can store `current_days`.
+        let may_be_cut = self.current_days.is_none()
+            && (self.noncurrent_days.map(u64::from).into_iter().chain(self.larger_than))
+                .any(may_be_cut_short);
+        let removes = self.current_days.or(self.noncurrent_days).is_some();
+        self.is_enabled && removes && (!has_filter || may_be_cut)
+    }
+
     fn covers(&self, key: &str) -> bool {
         self.is_enabled && key.starts_with(self.prefix.as_deref().unwrap_or_default())
     }
@@ -112,6 +125,11 @@ impl Rule {
     }
 }
 
+/// Whether this could be the digits before a number's first separator of thousands.
+pub fn may_be_cut_short(number: u64) -> bool {
+    number < 1000
+}
+
 /// S3 rounds up to midnight, UTC. The age is by the ledger's clock, so a wrong date changes only that.
 fn have_passed(days: Option<u32>, since: Duration, now: Clocks) -> bool {
     let Date(ms) = now.date;
@@ -139,6 +157,30 @@ mod tests {
         assert_eq!(moments.map(|now| rule.expires("a", &value, now)), [true, false, false]);
         value.1.lock.legal_hold = Some(true);
         assert!(!rule.expires("a", &value, at(999, 999)));
+    }
+
+    #[test]
+    fn a_rule_is_doubted_if_a_lost_filter_or_a_cut_number_would_remove_more() {
+        // Its prefix, least size, noncurrent days and current days.
+        for (prefix, larger_than, noncurrent_days, current_days, is_doubted) in [
+            (Some("tmp/"), None, Some(1), None, true),
+            (Some("tmp/"), None, Some(999), None, true),
+            (Some("tmp/"), None, Some(1000), None, false),
+            (None, Some(5), Some(1000), None, true),
+            (None, Some(5000), Some(1000), None, false),
+            (None, None, Some(1000), None, true),
+            (None, None, None, Some(1), true),
+            (Some(""), None, None, Some(1), false),
+            (Some("tmp/"), Some(5), Some(1), Some(1), false),
+            (None, Some(5), None, None, false),
+        ] {
+            let (prefix, upload_days) = (prefix.map(String::from), Some(1));
+            let disabled = Rule { prefix, larger_than, upload_days, ..Rule::default() };
+            let disabled = Rule { noncurrent_days, current_days, ..disabled };
+            assert!(!disabled.may_be_misread());
+            let rule = Rule { is_enabled: true, ..disabled };
+            assert_eq!(rule.may_be_misread(), is_doubted, "{rule:?}");
+        }
     }
 
     #[test]

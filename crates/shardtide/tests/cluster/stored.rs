@@ -39,4 +39,4 @@ macro_rules! written_by {
 }
 
 written_by!(by_6b9345b: "6b9345b", by_d0dc5ecb: "d0dc5ecb", by_b7cba580: "b7cba580", by_0_2_0: "0.2.0");
-written_by!(by_8a78b3d5: "8a78b3d5");
+written_by!(by_8a78b3d5: "8a78b3d5", by_5b7abb0a: "5b7abb0a");

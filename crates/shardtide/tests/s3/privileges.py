@@ -308,7 +308,7 @@ class Privileges(unittest.TestCase):
             "VersioningConfiguration": {"Status": "Enabled"},
             "ObjectLockEnabledForBucket": True,
             "ObjectLockConfiguration": {"ObjectLockEnabled": "Enabled"},
-            "LifecycleConfiguration": {"Rules": [{"Status": "Enabled", "Expiration": {"ExpiredObjectDeleteMarker": True}}]},
+            "LifecycleConfiguration": {"Rules": [{"Status": "Enabled", "Filter": {}, "Expiration": {"ExpiredObjectDeleteMarker": True}}]},
             "Tagging": {"TagSet": [{"Key": "cut", "Value": "final"}]},
             "Retention": {"Mode": "GOVERNANCE", "RetainUntilDate": "2090-01-01"},
             "NewLegalHold": {"Status": "ON"},

@@ -419,6 +419,17 @@ class Rules(Case):
             body = f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
             self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle=", sha256(body)).send(body)[0], status)
 
+    def test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more(self):
+        action = "<Expiration><Days>1</Days></Expiration>"
+        for where, status in [
+            ("", 400), ("<Filter><And/></Filter>", 400), ("<Filter><Tag/></Filter>", 400), ("<Filter><Tag><Value>a</Value></Tag></Filter>", 400),
+            ("<Filter><ObjectSizeGreaterThan/></Filter>", 400), ("<Filter/>", 200), ("<Prefix/>", 200), ("<Filter><Tag><Key>tmp</Key></Tag></Filter>", 200),
+        ]:
+            body = f"<LifecycleConfiguration><Rule><Status>Enabled</Status>{where}{action}</Rule></LifecycleConfiguration>".encode()
+            self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle=", sha256(body)).send(body)[0], status, where)
+        [rule] = self.other.get_bucket_lifecycle_configuration(Bucket=self.bucket)["Rules"]
+        self.assertEqual(rule["Filter"], {"Tag": {"Key": "tmp", "Value": ""}})
+
     def test_the_setting_that_terraform_waits_for_is_read_back(self):
         rules = {"Rules": [{"Status": "Enabled", "Filter": {}, "NoncurrentVersionExpiration": {"NoncurrentDays": 1}}]}
         for size in "varies_by_storage_class", "all_storage_classes_128K":
@@ -426,7 +437,7 @@ class Rules(Case):
             self.assertEqual(self.other.get_bucket_lifecycle_configuration(Bucket=self.bucket)["TransitionDefaultMinimumObjectSize"], size)
 
     def test_they_come_back_as_they_were_given_and_wrong_ones_change_nothing(self):
-        old = {"Status": "Enabled", "NoncurrentVersionExpiration": {"NoncurrentDays": 30, "NewerNoncurrentVersions": 2}}
+        old = {"Status": "Enabled", "Filter": {}, "NoncurrentVersionExpiration": {"NoncurrentDays": 30, "NewerNoncurrentVersions": 2}}
         uploads = {"AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2}}
         both = {"Prefix": "a", "Tags": tags(a="1", b="2"), "ObjectSizeGreaterThan": 1, "ObjectSizeLessThan": 9}
         rules = [old | {"Filter": it} for it in ({}, {"Prefix": ""}, {"Tag": tags(a="1")[0]}, {"And": both})]
@@ -447,7 +458,7 @@ class Rules(Case):
             ("InvalidRequest", {"Filter": {"And": both}} | uploads),
         ]:
             self.refused(code, self.set, old | more)
-        self.refused("InvalidRequest", self.set, {"Status": "Enabled"})
+        self.refused("InvalidRequest", self.set, {"Status": "Enabled", "Filter": {}})
         self.refused("InvalidArgument", self.set, rules[0], rules[0])
         self.refused("InvalidArgument", self.set, *rules, old)
         self.assertEqual(self.other.get_bucket_lifecycle_configuration(Bucket=self.bucket)["Rules"], rules)

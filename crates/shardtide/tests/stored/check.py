@@ -112,6 +112,12 @@ def check_all(saved):
         assert "restore" in cluster.run("undelete", "--dry-run", "s3://reels-second/gone")
         check_refusals("first", saved["backed_up"])
         check_refusals("second", saved["later"])
+    # Nor have those from before 0.3.0 these.
+    if "sharing" in saved:
+        assert (now := cluster.sharing()) == saved["sharing"], (now, saved["sharing"])
+        assert has_all_of(saved["keys"], now := json.loads(cluster.key("list", "--json"))), (now, saved["keys"])
+        reads = [f"/v1/buckets/reels-first/object?key={quote(key)}" for key in ("a/é ü", "twice")]
+        assert [cluster.http("GET", it, token=saved["member"])[0] for it in reads] == [200, 403]
 
 
 def check_refusals(tag, fill):
@@ -155,9 +161,9 @@ def finish_upgrade(saved):
     """Nothing else raises the version beyond the oldest that this program works with, not even a rebuild."""
     before = json.loads(cluster.run("upgrade", "--json"))
     assert before["version"] == max(saved.get("version", 0), OLDEST_VERSION)
-    # The last release couldn't read such a token.
-    assert "upgrade --finish" in cluster.run("token", "create", "prometheus", "--role", "monitor", fails=True)
+    # A program of version 12 couldn't read what these store.
     for new in [
+        "token create prometheus --role monitor",
         "token create vendor --role upload",
         "token create member --group show --scope reels",
         "token edit local --expires 1h",
@@ -165,12 +171,26 @@ def finish_upgrade(saved):
         "quota set reels 1GB",
         "usage",
         "sign-on off",
-    ]:
+    ] * (before["version"] < 13):
         assert "upgrade --finish" in cluster.run(*new.split(), fails=True), new
     newest = max(it["version"] for it in before["processes"])
-    assert json.loads(cluster.run("upgrade", "--finish", "--json"))["version"] == newest
+    finished = json.loads(cluster.run("upgrade", "--finish", "--json"))
+    assert finished["version"] == newest
+    assert finished["doubts"] == before["doubts"]
+    confirm_rules(saved, finished["doubts"])
     check_usage()
     return newest
+
+
+def confirm_rules(saved, doubts):
+    """Their 30 days may have been `30,000`, so the finish names and disables them."""
+    s3, buckets = cluster.s3(), [name for fill in ("backed_up", "later") for name in saved[fill].get("versioned", {})]
+    assert doubts == [{"bucket": it, "rules": ["old"], "retention_days": None} for it in sorted(buckets)], doubts
+    for bucket in buckets:
+        [rule] = s3.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"]
+        assert rule["Status"] == "Disabled"
+        s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": [rule | {"Status": "Enabled"}]})
+    assert json.loads(cluster.run("upgrade", "--finish", "--json"))["doubts"] == []
 
 
 def check_usage():
