@@ -157,7 +157,7 @@ async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Resu
         return Err(RpcError::Unavailable(why).into());
     }
     let job = FsckJob {
-        id: jobs.last().map_or(1, |last| last.id + 1),
+        id: next_id(txn, jobs.last()).await?,
         scope,
         state,
         started: txn.date().into(),
@@ -175,4 +175,19 @@ async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Resu
     let row = FsckRow { job, since, after_blob: None, after_key, failed, renames: None };
     txn.add_fsck(&row, worker);
     Ok(row.job.id)
+}
+
+/// A rebuild loses jobs whose numbers somebody may still ask for. So the first one after it is numbered by
+/// the seconds since 2025, which is beyond all of those, and stays under 2^31 for decades.
+async fn next_id(txn: &mut Txn, last: Option<&FsckJob>) -> ledger::Result<u32> {
+    const YEAR_2025: u64 = 1_735_689_600;
+    let (next, since) = match last {
+        Some(last) => (last.id + 1, txn.fsck(last.id).await?.since),
+        None => (1, Default::default()),
+    };
+    if since >= txn.fleet().history.last_rebuild() {
+        return Ok(next);
+    }
+    let now = protocol::fixity::Date::from(txn.date());
+    Ok(next.max((now.0 / 1000).saturating_sub(YEAR_2025).min(i32::MAX as u64 / 2) as u32))
 }
