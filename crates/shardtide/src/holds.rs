@@ -109,14 +109,13 @@ impl Command {
             Command::Stat { blobs, output, cluster } => stat(&cluster.open()?, blobs, output).await,
             Command::Rm { unfinished: true, blobs: Blobs { ids, output, cluster }, .. } => {
                 let api = cluster.open()?;
-                for id in ids {
+                try_all(ids, output, async |id| {
                     let path = format!("/v1/uploads/{id}");
                     api.attempt(async |to| to.send(to.request(Method::DELETE, &path)).await)
                         .await?;
-                    output
-                        .show(&serde_json::json!({"id": id}), format!("{id} has no parts left."))?;
-                }
-                Ok(())
+                    Ok((serde_json::json!({"id": id}), format!("{id} has no parts left."), None))
+                })
+                .await
             }
             Command::Rm { whose, blobs, .. } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
