@@ -33,7 +33,7 @@ pub enum Command {
         /// Without the last slash, this is the key of a single file. The bucket is made if need be
         #[arg(long, value_name = "s3://BUCKET/PREFIX/")]
         to: Option<String>,
-        /// Check them against a Media Hash List. A file that differs is not saved, and one that is missing fails
+        /// Check them against a Media Hash List, or an `ascmhl` folder. A file that differs is not saved, and one that is missing fails
         #[arg(long, value_name = "FILE")]
         mhl: Option<PathBuf>,
         #[command(flatten)]
@@ -118,7 +118,7 @@ impl Command {
                     false => output.deliver(&receipt, receipt.id),
                 };
                 let wants_certificates = output.is_json();
-                let hash_list = mhl.as_deref().map(transfer::HashList::read).transpose()?;
+                let hash_list = mhl.as_deref();
                 Put { arguments: &files, recursive, destination, hash_list, wants_certificates }
                     .run(&api, show)
                     .await

@@ -78,11 +78,13 @@ impl Destination {
 }
 
 impl OpenDestination<'_> {
+    /// A file that its hash list lacks replaces no other, since nothing has shown it to be sound.
     pub async fn save(
         &self,
         upload: Upload<'_>,
         key: &str,
         modified: Option<SystemTime>,
+        is_unlisted: bool,
     ) -> Result<Uploaded> {
         let (api, id) = (upload.api(), upload.id);
         let object = |attributes, etag| NewObject {
@@ -110,6 +112,10 @@ impl OpenDestination<'_> {
             let same = match found {
                 Some(found) if found.summary.id == id => found,
                 Some(_) if !may_overwrite => bail!(CatalogError::MayNotOverwrite),
+                Some(_) if is_unlisted => bail!(
+                    "it is not in the list, and its key has another file, so it was not saved; \
+                     put it without --mhl to replace that"
+                ),
                 _ => {
                     // Parts have no bucket, whose quota would refuse them only at the end.
                     if began.is_some() {

@@ -28,7 +28,6 @@ pub use self::{
     download::Remainder,
     get_objects::{Fetched, get_folder, get_object},
     hash::copy_and_hash,
-    hash_list::HashList,
     into_file::{Download, is_standard_output},
     meter::Meter,
     put::{Put, Receipt},

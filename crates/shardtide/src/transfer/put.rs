@@ -1,7 +1,10 @@
 //! `put`, in all its forms. An editor may delete its inputs once it has succeeded, so nothing is
 //! passed over in silence, and each gets a last look after all have been saved.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, stream};
@@ -9,8 +12,9 @@ use itertools::{EitherOrBoth, Itertools};
 use protocol::{Certificate, ContentId};
 
 use super::{
-    Batch, Content, Destination, HashList, Job, Meter, SendWindow, Upload, blocking,
+    Batch, Content, Destination, Job, Meter, SendWindow, Upload, blocking,
     destination::OpenDestination,
+    hash_list::{HashList, Listing},
     inputs::{Inputs, Listed, is_report},
     source::{Input, READ_AT_ONCE, Snapshot, Source},
     spool::Spool,
@@ -29,7 +33,7 @@ pub struct Put<'a> {
     pub arguments: &'a [PathBuf],
     pub recursive: bool,
     pub destination: Option<Destination>,
-    pub hash_list: Option<HashList>,
+    pub hash_list: Option<&'a Path>,
     /// That of an object takes another request.
     pub wants_certificates: bool,
 }
@@ -56,6 +60,7 @@ impl Put<'_> {
         let mut inputs = Inputs::new(self.arguments, self.recursive, self.destination.is_some());
         // All at once, or a folder that is unmounted before its turn would pass for an empty one.
         let mut listed = inputs.list(&mut failures)?;
+        let hash_list = self.hash_list.map(|it| self.read_list(it, &mut listed)).transpose()?;
         let bar = output::transfer_bar("put", survey(&mut listed)?);
         let destination = match &self.destination {
             Some(destination) => Some(destination.open(api).await?),
@@ -65,7 +70,7 @@ impl Put<'_> {
         let (window, mut saved) = (SendWindow::default(), SavedFiles::new());
         let save = async |api: &Api, file: &Listed| {
             let meter = Meter::new(&bar, file.size().unwrap_or(0));
-            self.save(api, &window, meter, destination.as_ref(), file).await
+            self.save(api, &window, meter, destination.as_ref(), hash_list.as_ref(), file).await
         };
         let report = |Listed { input, stamp, .. }, outcome: Result<(Snapshot, Receipt)>| {
             let checked = || {
@@ -88,8 +93,13 @@ impl Put<'_> {
             let (input, snapshot) = file?;
             failures.note(snapshot.check_stamp(&input).with_context(|| name(&input)));
         }
-        self.hash_list.iter().for_each(|it| it.name_missing(&mut failures));
+        hash_list.iter().for_each(|it| it.name_missing(&mut failures));
         failures.into_result()
+    }
+
+    fn read_list(&self, list: &Path, listed: &mut Spool<Listed>) -> Result<HashList> {
+        let saving = listed.read()?.filter_map_ok(|it| fs::canonicalize(it.input.path()).ok());
+        HashList::read(list, self.arguments, &saving.try_collect()?)
     }
 
     async fn save(
@@ -98,20 +108,23 @@ impl Put<'_> {
         window: &SendWindow,
         meter: Meter,
         destination: Option<&OpenDestination<'_>>,
+        hash_list: Option<&HashList>,
         Listed { place, input, .. }: &Listed,
     ) -> Result<(Snapshot, Receipt)> {
         let key = self.destination.as_ref().map(|it| it.key(&place.names)).transpose()?;
         let Source { file, snapshot, modified } = Source::open(input).await?;
         let (Snapshot { id, size, .. }, content) = (snapshot, Content::File(file.into()));
-        if let Some(list) = &self.hash_list
-            && !list.check(input.path(), id).await?
-        {
+        let is_unlisted = match hash_list {
+            Some(list) => list.check(input.path(), id).await? == Listing::Unlisted,
+            None => false,
+        };
+        if is_unlisted {
             eprintln!("Note: {} is not in the list.", name(input));
         }
         meter.grow_to(size);
         let upload = Upload::new(api, window, meter, content, id, size);
         let uploaded = match destination.zip(key.as_deref()) {
-            Some((destination, key)) => destination.save(upload, key, modified).await,
+            Some((destination, key)) => destination.save(upload, key, modified, is_unlisted).await,
             None => upload.save().await,
         };
         // A change would also be why the upload has failed.

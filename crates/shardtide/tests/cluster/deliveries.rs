@@ -42,6 +42,11 @@ fn a_file_that_differs_from_the_list_is_not_saved_and_one_that_is_missing_is_nam
     assert!(listed.contains("good") && !listed.contains("rotten"), "{listed}");
     ["clips/rotten", "clips/missing"].iter().for_each(|it| write(it, "abc"));
     put().ok();
+
+    write("notes", "unchecked");
+    let last = put();
+    assert!(last.code == 1 && last.stderr.contains("its key has another file"), "{}", last.stderr);
+    assert_eq!(cluster.run("get s3://reels/notes -o -").ok(), "");
 }
 
 /// Gives its URL, and each record that it has taken. It refuses every other request.
