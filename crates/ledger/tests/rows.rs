@@ -21,6 +21,7 @@ on_both_databases!(
     a_dead_gateways_uploads_are_dropped_a_page_at_a_time,
     a_buckets_uploads_are_abandoned_a_page_at_a_time,
     a_multipart_upload_cannot_outgrow_a_blob,
+    a_blob_whose_stripes_are_replaced_has_not_been_checked,
 );
 
 const SESSION: Session = Session(1);
@@ -260,4 +261,32 @@ async fn a_name_that_the_database_cannot_store_is_refused_and_fails_no_transacti
         assert!(matches!(answer, Err(Error::Refused(RpcError::Invalid(_)))), "{answer:?}");
     }
     assert!(asks(server.url()).await.iter().all(Result::is_ok));
+}
+
+async fn a_blob_whose_stripes_are_replaced_has_not_been_checked(db: &Scratch) {
+    let ledger = open(db).await;
+    let mut plain = stripe(0, 0);
+    plain.stripe.root.0[24..].fill(0);
+    let old = record(&ledger, vec![plain]).await;
+    let summary =
+        async || ledger.reader().blob_summaries(&[old.id]).await.unwrap().remove(&old.id).unwrap();
+    // It is encrypted first, and then uploaded again.
+    for extent in [1, 2] {
+        let (id, certified) = (old.id, summary().await.certified);
+        let check = ledger.decide(move |txn| {
+            txn.note_checked(id, certified.commit_number, certified.date);
+            Ok(())
+        });
+        check.await.unwrap();
+        assert!(summary().await.checked.is_some());
+        let new = Blob { stripes: vec![stripe(extent, 0)], ..old.clone() };
+        run(&ledger, move |txn| {
+            Box::pin(async move {
+                txn.add_stripes(upload(1), &new.stripes).await?;
+                txn.replace_stripes(&new, upload(1)).await
+            })
+        })
+        .await;
+        assert_eq!(summary().await.checked, None);
+    }
 }
