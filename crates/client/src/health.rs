@@ -12,7 +12,7 @@ use std::{
 use futures::future::{OptionFuture, join_all};
 use protocol::{
     Axis, Blob, Cause, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
-    catalog::Duplicate,
+    catalog::{CommittedBlob, Duplicate},
     fleet::{Assignment, Fleet},
     report::{BlobHealth, StripeHealth},
     to_coordinator::Lookup,
@@ -136,6 +136,13 @@ impl Client {
             return Ok(Duplicate::Lost(old[0]));
         }
         self.verdict_on(&old).await
+    }
+
+    /// Whether the nodes say that they have enough of the stripes that a commit has certified.
+    pub(crate) async fn is_still_readable(&self, committed: &CommittedBlob) -> bool {
+        let stripes = committed.certificate.iter().flat_map(|it| &it.stripes);
+        let stripes = Vec::from_iter(stripes.map(|it| it.stripe.id));
+        matches!(self.verdict_on(&stripes).await, Ok(Duplicate::Readable))
     }
 
     /// For a blob that has just been committed, by an upload whose own check is old.

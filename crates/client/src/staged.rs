@@ -117,6 +117,7 @@ impl Staged {
                 outcome => {
                     // All uploads share the rounds that follow, so a slow one would fill the pools.
                     drop((self.last, self.earlier));
+                    let was_slow = began.elapsed() > SILENT_AFTER;
                     let confirm = || client.confirm_blob(&edit, asked, outcome.clone());
                     let outcome = slot.await_marks(patience.wait(client, confirm)).await;
                     slot.done();
@@ -124,11 +125,15 @@ impl Staged {
                     // The nodes were asked before the wait, and the ledger may have heard nothing since.
                     let has_waited =
                         client.session.was_away_since(began) || began.elapsed() > LEDGER_TIMEOUT;
-                    if outcome.is_ok() && has_waited {
+                    let committed = outcome?;
+                    if has_waited || was_slow {
                         slot.release();
-                        patience.wait(client, || client.check_has_survived(id)).await?;
+                        // A ledger that is only slow is asked nothing more, unless the nodes give cause.
+                        if has_waited || !client.is_still_readable(&committed).await {
+                            patience.wait(client, || client.check_has_survived(id)).await?;
+                        }
                     }
-                    return outcome;
+                    return Ok(committed);
                 }
             }
             self.quorum = self.last.reach_quorum().await?;

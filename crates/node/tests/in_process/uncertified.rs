@@ -22,7 +22,7 @@ use protocol::{
 };
 use store::{Limits, memory::MemoryDisk};
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +46,7 @@ struct Line {
     coordinator: Peer,
     state: watch::Sender<Passing>,
     calls: Mutex<BTreeMap<u16, usize>>,
+    held: Notify,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +58,8 @@ enum Passing {
     /// And renewals say that the gateway has finished with its leases.
     NorLeases,
     AllButCommits,
+    /// Commits are held back, as by a slow sync.
+    SlowCommits,
 }
 
 async fn pass<C: Call>(line: Arc<Line>, call: C) -> Result<C::Reply, RpcError> {
@@ -65,6 +68,10 @@ async fn pass<C: Call>(line: Arc<Line>, call: C) -> Result<C::Reply, RpcError> {
     }
     if *line.state.borrow() == Passing::AllButCommits && C::KIND == Idempotent::<CommitBlob>::KIND {
         return Err(RpcError::unavailable("no standby has been chosen"));
+    }
+    if *line.state.borrow() == Passing::SlowCommits && C::KIND == Idempotent::<CommitBlob>::KIND {
+        line.held.notify_one();
+        line.state.subscribe().wait_for(|&it| it == Passing::All).await.unwrap();
     }
     if C::KIND == CertifyMany::KIND {
         line.state.subscribe().wait_for(|&it| it == Passing::All).await.unwrap();
@@ -96,6 +103,7 @@ impl Rig {
             coordinator,
             state: watch::Sender::new(state),
             calls: Mutex::default(),
+            held: Notify::new(),
         });
         let routes = Router::new(line.clone())
             .call(pass::<Watch>)
@@ -257,6 +265,31 @@ async fn an_upload_that_is_lost_while_its_commit_waits_gets_no_certificate() {
     rig.pass(Passing::All);
     let why = commit.await.unwrap().unwrap_err();
     assert!(why.to_string().contains("was lost"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_commit_that_takes_over_a_second_is_confirmed_only_if_the_nodes_still_have_its_blob() {
+    for is_lost in [false, true] {
+        let rig = Rig::start(FOREVER, 1 << 28).await;
+        let mut upload = rig.client.upload().await.unwrap();
+        upload.write(vec![2; 1000].into()).await.unwrap();
+        rig.pass(Passing::SlowCommits);
+        let commit = tokio::spawn(upload.stage(None).await.unwrap().hold("editor".into()));
+        rig.line.held.notified().await;
+        sleep(Duration::from_millis(1200)).await;
+        for store in rig.fleet.nodes.iter().map(|it| &it.store).filter(|_| is_lost) {
+            for slice in store.slices() {
+                store.remove(slice, store.held(slice, protocol::Axis::Primary)).await.unwrap();
+            }
+        }
+        rig.pass(Passing::All);
+        let why = commit.await.unwrap().err().map(|it| it.to_string());
+        assert_eq!(
+            why.as_ref().map(|it| it.contains("was lost")),
+            is_lost.then_some(true),
+            "{why:?}"
+        );
+    }
 }
 
 /// Together they outlast the 15 s of one call.
