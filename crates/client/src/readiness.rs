@@ -46,6 +46,8 @@ pub struct Verdicts {
     unheard_since: Mutex<Option<Instant>>,
     answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
     probe_all: Notify,
+    /// Those that a stripe is waiting for. They are probed at the next step.
+    awaited: Mutex<BTreeSet<NodeId>>,
 }
 
 /// What came of a node's last probe.
@@ -56,6 +58,10 @@ enum Answer {
 }
 
 impl Answer {
+    fn refuses_stripes(self) -> bool {
+        matches!(self, Answer::Given(fitness) if !fitness.takes_stripes())
+    }
+
     /// One that is late says nothing, since it may be behind a link's uploads.
     async fn to<E>(probe: impl Future<Output = std::result::Result<Fitness, E>>) -> Option<Answer> {
         let outcome = timeout(LONGEST_PERIOD, probe).await.ok()?;
@@ -86,7 +92,10 @@ impl Client {
         for step in (0..STEPS).cycle() {
             let mut period = LONGEST_PERIOD;
             if let Ok(view) = self.view() {
-                self.check_nodes(&view.fleet, |node| probes_all || node.index() % STEPS == step);
+                let awaited = std::mem::take(&mut *self.verdicts.awaited.lock());
+                self.check_nodes(&view.fleet, |node| {
+                    probes_all || node.index() % STEPS == step || awaited.contains(&node)
+                });
                 period = period.min(view.fleet.settings.dead_after);
             }
             let ready = self.check_ready(Service::Uploads);
@@ -108,6 +117,7 @@ impl Client {
             let peer = self.writing.member(member);
             let last = self.verdicts.answers.lock().get(&node).copied();
             peer.quiet_for() > SILENT_AFTER
+                || last.is_some_and(Answer::refuses_stripes)
                 || Trouble::seen(&peer, last).hinders(Service::Uploads, member, || true).is_some()
         });
         away.map(|(node, _)| node).collect()
@@ -120,7 +130,8 @@ impl Client {
             let last = self.verdicts.answers.lock().get(&node).copied();
             let trouble = Trouble::seen(&peer, last);
             // One in trouble is asked at every step, so that the gateway is ready as soon as it is.
-            let is_due = has_its_turn(node) || last.is_none() || trouble.is_any();
+            let is_due =
+                has_its_turn(node) || last.is_none_or(Answer::refuses_stripes) || trouble.is_any();
             if is_due && !peer.is_down() {
                 // Only a link with a call waiting notices that its peer has fallen silent.
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
@@ -155,6 +166,10 @@ impl Verdicts {
     /// Now, and not each in its turn.
     pub fn probe_all(&self) {
         self.probe_all.notify_one();
+    }
+
+    pub fn probe_soon(&self, nodes: impl Iterator<Item = NodeId>) {
+        self.awaited.lock().extend(nodes);
     }
 
     fn note(&self, fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, now: Instant) {
@@ -237,7 +252,7 @@ fn has_a_volume(fleet: &Fleet, is_away: impl Fn(NodeId) -> bool) -> bool {
             && fleet.plan_detour(has_failed).is_some_and(would_do)
 }
 
-/// A large blob has stripes in every volume, so reads need enough nodes of each. A node that
+/// A large blob has stripes in every usual volume, so reads need enough nodes of each. A node that
 /// the coordinators can't hear and this client can reach will do.
 fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) -> Result<()> {
     let code = fleet.code;
@@ -258,7 +273,7 @@ fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) 
         let has_no_other = || assignment.nodes().all(|node| trouble(node).is_some());
         (service == Service::Uploads || has_no_other()).then_some((assignment.holder, why))
     };
-    for volume in fleet.volumes() {
+    for volume in fleet.volumes().take(fleet.usual_volumes().len()) {
         let faults = fleet.assignments(volume).iter().filter_map(fault);
         let failed = faults.clone().count();
         if failed > may_fail {

@@ -126,6 +126,10 @@ impl Round {
                 if self.sealed.is_none() && !failed.is_empty() {
                     return Err(failures.into_error(fleet, "too few holders have the stripe"));
                 }
+                // A node whose disk hangs still beats. With more missing, no detour would help.
+                if acknowledged >= code.quorum().to_read() && fleet.settings.auto_epoch.is_some() {
+                    self.client.verdicts.probe_soon(self.awaited(fleet, stripe.id));
+                }
                 self.make_way(code, stripe, acknowledged);
                 again.notify_waiters();
                 continue;
@@ -179,15 +183,18 @@ impl Round {
         self.room.make_way(&self.client.memory, bytes);
     }
 
+    /// The holder of each shard that has yet to acknowledge.
+    fn awaited(&self, fleet: &Fleet, stripe: StripeId) -> impl Iterator<Item = NodeId> {
+        let holders = fleet.assignments(stripe.volume).iter().map(|it| it.holder);
+        holders.zip(&self.stored_on).filter(|&(holder, on)| *on != Some(holder)).map(|it| it.0)
+    }
+
     /// Calls that are still in the gateway have gone with their tasks. This stops the rest.
     async fn withdraw(&self, fleet: &Fleet, stripe: StripeId) {
-        let holders = fleet.assignments(stripe.volume).iter().map(|it| it.holder);
-        let awaited = holders.zip(&self.stored_on).filter(|&(holder, on)| *on != Some(holder));
-        let calls =
-            BTreeSet::from_iter(awaited.map(|(holder, _)| holder)).into_iter().map(|node| {
-                let peer = self.client.writing.member(fleet.member(node));
-                async move { timeout(Put::WITHIN, peer.call(&Withdraw { stripe })).await }
-            });
+        let calls = BTreeSet::from_iter(self.awaited(fleet, stripe)).into_iter().map(|node| {
+            let peer = self.client.writing.member(fleet.member(node));
+            async move { timeout(Put::WITHIN, peer.call(&Withdraw { stripe })).await }
+        });
         join_all(calls).await;
     }
 }

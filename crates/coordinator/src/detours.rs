@@ -1,15 +1,19 @@
 //! Opening a detour, which is a volume on the nodes that answer, when a gateway can write to no other.
 //!
 //! The gateway only says whom to suspect. A node is away if no coordinator has heard it and this one
-//! can't call it, so a gateway that is itself cut off moves nothing.
+//! can't call it, or if it says itself that its disk takes no stripes. So a gateway that is itself cut off moves nothing.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::join_all};
-use protocol::{NodeId, RpcError, to_coordinator::OpenDetour};
+use protocol::{NodeId, RpcError, fleet::Usage, to_coordinator::OpenDetour};
 use tokio::time::timeout;
 
-use crate::Coordinator;
+use crate::{Coordinator, space};
 
 /// As long as the gateway has waited for them.
 const PROBE_WITHIN: Duration = Duration::from_secs(1);
@@ -29,16 +33,21 @@ impl Coordinator {
             return Ok(());
         }
         let suspects = fleet.nodes().filter(|&(node, _)| is_suspect(&node) && !has_failed(node));
-        let probes = suspects.map(|(node, member)| {
-            let probe = timeout(PROBE_WITHIN, self.prober.probe(&member.profile, member.serial));
-            probe.map(move |answer| (answer != Ok(true)).then_some(node))
+        let probes = suspects.map(|(node, _)| {
+            let probe = timeout(PROBE_WITHIN, self.prober.fitness(&fleet, node));
+            probe.map(move |answer| (node, answer.ok().flatten().filter(|it| it.has_joined)))
         });
-        let mute = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
-        let away = &mute & &self.unheard()?;
+        let mut unfit = BTreeMap::from_iter(join_all(probes).await);
+        unfit.retain(|_, answer| answer.is_none_or(|it| !it.takes_stripes()));
+        let unheard = self.unheard()?;
+        let away = unfit.iter().filter(|(node, answer)| answer.is_some() || unheard.contains(node));
+        let away = BTreeSet::from_iter(away.map(|(&node, _)| node));
         if !fleet.volumes_to_write(|it| has_failed(it) || away.contains(&it)).is_empty() {
             return Ok(());
         }
-        let Some(holders) = fleet.plan_detour(|it| has_failed(it) || mute.contains(&it)) else {
+        let usage = Usage { disks: space::disks(&fleet, &self.liveness()), ..Usage::default() };
+        let is_left_out = |it| has_failed(it) || unfit.contains_key(&it);
+        let Some(holders) = fleet.plan_detour_to_fit(&usage, is_left_out) else {
             return Ok(());
         };
         let opened = self.prove(vec![], move |txn| {

@@ -56,15 +56,20 @@ fn reported(fleet: &Fleet, liveness: &Liveness) -> (BTreeSet<StripeId>, u64) {
 impl Coordinator {
     /// Those that may have stripes out of reach. Dead means only that no coordinator has heard a
     /// node, so a gateway that reaches enough of them knows better. One that can only read may be
-    /// counting on previous holders, who lack the latest uploads.
+    /// counting on previous holders, who lack the latest uploads. Gateways are ready without the detours,
+    /// so they speak for those only if the coordinators miss a usual volume too.
     fn volumes_out_of_reach(&self, fleet: &Fleet) -> Vec<Volume> {
         let readers = Vec::from_iter(self.processes.report().into_iter().filter(|it| it.can_read));
         let is_reached = |volume| {
             let is_all_away = fleet.is_out_of_reach(volume, Epoch(0));
             readers.iter().any(|gateway| is_all_away || gateway.unready.is_none())
         };
-        let suspects = fleet.volumes().filter(|&it| fleet.is_out_of_reach(it, fleet.epoch));
-        suspects.filter(|&volume| !is_reached(volume)).collect()
+        let mut suspects =
+            Vec::from_iter(fleet.volumes().filter(|&it| fleet.is_out_of_reach(it, fleet.epoch)));
+        if suspects.iter().any(|it| it.index() < fleet.usual_volumes().len()) {
+            suspects.retain(|&volume| !is_reached(volume));
+        }
+        suspects
     }
 
     /// The stripes of the volumes that can't be read at all.

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use protocol::{
     NodeId, Serial,
-    fleet::{Fleet, Observation, Profile},
-    to_node::Probe,
+    fleet::{Fleet, Member, Observation, Profile},
+    to_node::{Fitness, GetFitness, Probe},
 };
 use tokio::time::{Instant, timeout};
 use wire::Network;
@@ -43,6 +43,13 @@ impl Prober {
             tracing::debug!(node = name, ?answer, "a probe failed");
         }
         passed
+    }
+
+    /// What an upload to that node would run into, if it answers.
+    pub async fn fitness(&self, fleet: &Fleet, node: NodeId) -> Option<Fitness> {
+        let Member { profile, serial, .. } = fleet.member(node);
+        let call = GetFitness { cluster: fleet.cluster, node: profile.name.clone() };
+        self.network.peer(&profile.address).expecting(*serial).call(&call).await.ok()
     }
 
     /// Says whether a probe may begin, and if so records that it has.

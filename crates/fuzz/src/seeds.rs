@@ -193,6 +193,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             unread: vec![stripe().id.slice(Shard(1))],
             lacks_edits: vec![stripe().id.slice(Shard(1))],
             scope_revision: 1,
+            excused: vec![slice],
             damage: vec![protocol::fleet::SliceDamage {
                 slice: stripe().id.slice(Shard(1)),
                 blocks: [0].into(),

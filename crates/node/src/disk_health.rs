@@ -18,6 +18,9 @@ const HUNG_AFTER: Duration = Put::WITHIN;
 /// shows well within the shortest bound of a change.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
+/// Uploads go round a disk that has kept one write for this long, if they can't do without it.
+const GONE_ROUND_AFTER: Duration = Duration::from_secs(3);
+
 /// Between spot checks, at most. They take about three seeks, which is 0.3% of a hard disk.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
@@ -129,6 +132,10 @@ impl DiskHealth {
 
     pub fn is_stuck(&self) -> bool {
         self.store.longest_read().max(self.store.longest_write()) >= STUCK_AFTER
+    }
+
+    pub fn has_stuck_write(&self) -> bool {
+        self.store.longest_write() >= GONE_ROUND_AFTER
     }
 
     /// Takes in how a write of slivers went.

@@ -40,8 +40,8 @@ pub struct Handover {
     switches: u64,
     is_begun: bool,
     is_done: bool,
-    /// The disk has had no room for some rows, in this epoch or before, and still lacks them.
-    lacks_room: bool,
+    /// The disk has lost some rows, or has had no room for them, in this epoch or before.
+    lacks_rows: bool,
     /// Once that has happened in this epoch: the shards that have no previous holder. This copy has
     /// every row that was acknowledged for them.
     excused: Option<ShardSet>,
@@ -49,8 +49,14 @@ pub struct Handover {
 
 impl Handover {
     pub fn begin_anew(&mut self) {
-        let (switches, lacks_room) = (self.switches + 1, self.lacks_room);
-        *self = Handover { switches, lacks_room, ..Handover::default() };
+        let (switches, lacks_rows) = (self.switches + 1, self.lacks_rows);
+        *self = Handover { switches, lacks_rows, ..Handover::default() };
+    }
+
+    /// A file of the copy has gone, or been cut short.
+    pub fn note_loss(&mut self, held: &[Slice]) {
+        self.lacks_rows |= held.iter().any(|&it| keeps_the_record(it));
+        self.begin_anew();
     }
 
     pub fn holds_up(&self, slice: Slice) -> bool {
@@ -59,7 +65,7 @@ impl Handover {
     }
 
     pub fn is_behind_with(&self, slice: Slice) -> bool {
-        keeps_the_record(slice) && self.lacks_room
+        keeps_the_record(slice) && self.lacks_rows
     }
 }
 
@@ -218,7 +224,7 @@ impl Node {
         }
         let handover = &mut self.state.lock().handover;
         if is_holder && handover.switches == switches && !handover.is_done {
-            (handover.is_done, handover.lacks_room) = (true, false);
+            (handover.is_done, handover.lacks_rows) = (true, false);
             self.news.notify_one();
         }
         Ok(())
@@ -235,7 +241,7 @@ impl Node {
         let mut state = self.state.lock();
         if is_due(&state.handover) && roster.epoch == state.assignments.epoch {
             state.handover.excused = Some(settled.map(|(shard, _)| shard).collect());
-            state.handover.lacks_room = true;
+            state.handover.lacks_rows = true;
             self.news.notify_one();
         }
         Ok(())

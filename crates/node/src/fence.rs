@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use protocol::{HighWaterMark, RpcError, fence::Fence, to_coordinator::Joined};
 
-use crate::{Node, local_state::LocalState, serve::unblock};
+use crate::{Node, serve::unblock};
 
 impl Node {
     pub(crate) async fn fence(self: Arc<Self>, call: Fence) -> Result<Duration, RpcError> {
@@ -32,14 +32,11 @@ impl Node {
     }
 
     /// Forgets all that a ledger has said, as a restart would. The garbage that was queued has gone with
-    /// its loop. Gateways that have no ledger still learn of revocations here.
+    /// its loop.
     pub(crate) fn leave(&self) {
         self.joined.clear();
         self.read_leases.drop_leases();
         self.unchecked_rebuild.send_replace(None);
-        let mut state = self.state.lock();
-        let revocations = std::mem::take(&mut state.revocations);
-        *state = LocalState::default();
-        state.revocations = revocations;
+        self.state.lock().forget_ledger();
     }
 }

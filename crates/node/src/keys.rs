@@ -81,7 +81,8 @@ impl Node {
 
     async fn merge_keys(&self, ring: Keyring) -> Result<Keyring, RpcError> {
         let store = self.store.clone();
-        let merged = unblock(move || store.merge_keys(&ring)).await?;
+        let merged =
+            unblock(move || store.merge_keys(&ring).inspect(|_| store.watch_keys())).await?;
         self.disk.note_record(&merged);
         merged.map_err(RpcError::unavailable)
     }

@@ -36,6 +36,7 @@ pub struct LocalState {
     pub is_retired: bool,
     /// The ledger's time in that response.
     pub ledger_time: Duration,
+    ledger_times: crate::ledger_times::LedgerTimes,
     due_in_ledger: Option<Duration>,
     /// [`History::rebuilt`](protocol::History::rebuilt).
     pub rebuilt: Option<CommitNumber>,
@@ -147,6 +148,7 @@ impl LocalState {
         self.is_answered = response.rollback_checked;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
+        self.ledger_times.note(asked, response.now);
         (self.vouched, self.seal) = (response.vouched, response.seal);
         (self.rebuilt, self.spared) = (response.rebuilt, response.spared);
         self.previous_holders_runs = response.previous_holders_runs;
@@ -159,6 +161,12 @@ impl LocalState {
         }
         self.unread.due = response.due.map(|due| asked + due.saturating_sub(response.now));
         self.due_in_ledger = response.due;
+    }
+
+    /// Gateways that have no ledger still learn of revocations here, and rot is still there.
+    pub fn forget_ledger(&mut self) {
+        let LocalState { revocations, damaged, .. } = std::mem::take(self);
+        (self.revocations, self.damaged) = (revocations, damaged);
     }
 
     /// When the running change is due, on the ledger's clock and on this node's.
@@ -288,6 +296,7 @@ impl LocalState {
         let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
         for volume in self.volumes.values() {
             let Some(gaps) = volume.gaps() else { return Default::default() };
+            readiness.excused.extend(gaps.excused());
             for (slice, count) in gaps.slivers() {
                 let in_doubt = self.dropping.contains(&slice) || self.unchecked.contains(&slice);
                 if count > 0 || in_doubt {
@@ -342,6 +351,15 @@ impl LocalState {
             .chain(self.assignments.held.iter().filter(|&&it| self.handover.is_behind_with(it)))
             .map(|slice| slice.volume);
         BTreeSet::from_iter(lagging.chain(damaged)).into_iter().collect()
+    }
+
+    /// See [`Condition::lacks_since`](protocol::fleet::Condition::lacks_since).
+    pub fn lacks_since(&self) -> Option<Duration> {
+        self.ledger_times.at(self
+            .volumes
+            .values()
+            .filter_map(FollowedVolume::caught_up_to)
+            .min()?)
     }
 
     /// The slices of those volumes that are not behind themselves.
@@ -444,6 +462,42 @@ pub(crate) mod tests {
         let lacking = |_, of: &StripeSet| vec![of.clone()];
         state.adopt(response(commit_number, &SLICES[..1]), vec![page], Instant::now(), &lacking);
         state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_says_at_once_since_when_it_lacks_an_upload() {
+        let (mut state, second) = (LocalState::default(), Duration::from_secs(1));
+        // The number of live stripes and of those on the disk, in each second.
+        let steps = [(1, 1, None), (2, 2, None), (3, 2, Some(2)), (4, 2, Some(2)), (4, 4, None)];
+        for (now, (live, held, since)) in (1..).zip(steps) {
+            tokio::time::sleep(second).await;
+            let stripes = |count| StripeSet::from_iter((0..count).map(|it| Extent(it).stripe(0)));
+            let (commit_number, extents) = (state.commit_number.next(), 0..Lease::EXTENTS);
+            let counts = LeaseCounts { live: live as _, dropped: 0, closed: 0 };
+            let updates = vec![LeaseUpdate { block: 0, extents, live: stripes(live), counts }];
+            let page =
+                LiveSetPage { volume: Volume(0), updates, next: Cursor::Whole(commit_number) };
+            let lacking = |_, of: &StripeSet| vec![of - &stripes(held)];
+            let response =
+                HeartbeatResponse { now: now * second, ..response(commit_number, &SLICES[..1]) };
+            state.adopt(response, vec![page], Instant::now(), &lacking);
+            state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+            assert_eq!(
+                (state.lacks_since(), state.behind()),
+                (since.map(|it| it * second), vec![])
+            );
+        }
+    }
+
+    #[test]
+    fn rot_in_a_kept_copy_still_counts_after_a_catch_up() {
+        let mut state = LocalState::default();
+        state.assignments.kept = SLICES.into();
+        state.note_damaged([SLICES[1]].into());
+        state.forget_ledger();
+        state.assignments.kept = SLICES.into();
+        state.note_damaged(BTreeSet::new());
+        assert_eq!(state.behind(), [Volume(1)]);
     }
 
     pub fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {

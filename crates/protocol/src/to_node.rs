@@ -441,6 +441,16 @@ pub struct Fitness {
     pub disk: DiskCondition,
     /// By its machine's clock.
     pub date: Date,
+    /// A write has been in its disk for seconds. It may yet end, so that is no fault.
+    #[serde(default)]
+    pub has_stuck_write: bool,
+}
+
+impl Fitness {
+    /// The one test of a disk, by which gateways ask for a detour and coordinators open it.
+    pub fn takes_stripes(&self) -> bool {
+        self.has_joined && !self.disk.writes_fail && !self.disk.full && !self.has_stuck_write
+    }
 }
 
 /// Asks whether the process that answers has joined the cluster under this name.

@@ -72,6 +72,7 @@ impl Flaws {
 
 /// Notes which of the next few files are short or blank.
 pub fn spot_check(shared: &Shared) -> io::Result<()> {
+    crate::data_dir::lengths::spot_check(&shared.data_dir)?;
     if go_round(shared, &shared.flaws.checked, FILES_PER_SPOT_CHECK, is_short)? {
         // What took one may have taken more.
         check_every_length(shared)?;

@@ -12,6 +12,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::{Axis, Purpose, Shard, Slice, Volume};
 
+pub mod lengths;
+
+use self::lengths::Lengths;
 use crate::{
     Advice, BLOCK, Cache, Disk, DiskKind, File, Limits,
     disk::empty_if_lost,
@@ -99,6 +102,7 @@ pub struct DataDir {
     pub limits: Limits,
     pub gate: Gate,
     pub writes: Calls,
+    pub lengths: Lengths,
     /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
     /// Files that are yet to be deleted.
@@ -140,6 +144,7 @@ impl DataDir {
             disk: Box::new(Timed { inner: disk, writes: writes.clone() }),
             writes,
             gate: Gate::new(limits.kind),
+            lengths: Lengths::default(),
             open: Mutex::default(),
             leftovers: Mutex::default(),
             zeros: KnownZeros::default(),
@@ -379,6 +384,11 @@ impl DataDir {
         deleted.map(drop)
     }
 
+    /// The next use opens it by its name.
+    pub fn close(&self, name: Name) {
+        self.open.lock().remove(&name);
+    }
+
     /// Whether a restart would find this file, if only once the whole store has been moved back.
     pub fn is_ours(&self, file: &dyn File) -> io::Result<bool> {
         Ok(file.is_in_place()? || file.has_name()? && self.is_moved_away())
@@ -390,7 +400,7 @@ impl DataDir {
         if self.is_ours(&*file)? {
             return Ok(file);
         }
-        self.open.lock().remove(&name);
+        self.close(name);
         self.get(name, create)
     }
 

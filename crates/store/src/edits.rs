@@ -232,6 +232,7 @@ impl Edits {
             {
                 return Ok(false);
             }
+            self.data_dir.lengths.forget(Name::Edits(file));
             self.data_dir.delete(Name::Edits(file))?;
         }
         self.set_aside.lock().remove(&file);
@@ -290,6 +291,7 @@ impl Edits {
         // `DataDir::size` would take an error for an empty file.
         let size = || self.data_dir.open(name)?.map_or(Ok(0), |file| file.size());
         let size = self.data_dir.gate.read(Purpose::Control, 0, size)?;
+        self.data_dir.lengths.note(name, size);
         let (mut at, limit) = (offset, size.min(offset.saturating_add(bytes)));
         // It comes short if there is a bad sector in it.
         let ahead = if at < limit { read(at..limit)? } else { Default::default() };
@@ -323,13 +325,14 @@ impl Edits {
     }
 
     fn write(&self, place: Place, blocks: &[u8]) -> io::Result<()> {
-        let file = self.data_dir.create(Name::Edits(place.file))?;
+        let (name, lengths) = (Name::Edits(place.file), &self.data_dir.lengths);
+        let file = self.data_dir.create(name)?;
         self.data_dir.gate.write(Purpose::Control, blocks.len(), || {
-            if place.offset == 0 || file.size()? == 0 {
+            if lengths.compare(name, || file.size())? == 0 || place.offset == 0 {
                 self.data_dir.disk.sync_names()?;
             }
             file.write(place.offset, &[blocks])?;
-            file.sync()
+            file.sync().inspect(|()| lengths.note(name, place.offset + blocks.len() as u64))
         })
     }
 

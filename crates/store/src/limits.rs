@@ -109,8 +109,17 @@ impl Limits {
 
     /// Every node of a large fleet gets a record for each stripe. With equal limits they would all make their
     /// checkpoints in the same second, and no quorum could go round that (`journal/a-fault-at-the-peak.md`).
-    pub(crate) fn staggered(self) -> Limits {
-        Limits { tail_records: self.tail_records * rand::random_range(75..=125) / 100, ..self }
+    pub fn staggered(self) -> Limits {
+        let percent = rand::random_range(75..=125);
+        let vary = |limit: usize| limit * percent / 100;
+        Limits {
+            tail_records: vary(self.tail_records),
+            tail_slivers: vary(self.tail_slivers),
+            tail_removals: vary(self.tail_removals),
+            // The tail's segments are too few to vary, and longer ones would slow a restart.
+            segment_bytes: self.segment_bytes / 128 * rand::random_range(104..=128),
+            ..self
+        }
     }
 
     /// After a lost index, this much of each file's last pieces is checked for tearing. So no append
@@ -148,6 +157,24 @@ impl Limits {
             tail_slivers: 40,
             tail_removals: 3,
             ..Limits::of(kind)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn nodes_differ_in_every_limit_that_makes_a_checkpoint_due() {
+        for kind in [DiskKind::Hdd, DiskKind::Flash] {
+            let nodes = Vec::from_iter((0..200).map(|_| Limits::of(kind).staggered()));
+            let kinds = |of: fn(&Limits) -> usize| BTreeSet::from_iter(nodes.iter().map(of)).len();
+            assert!(kinds(|it| it.tail_records) > 10 && kinds(|it| it.tail_slivers) > 10);
+            assert!(kinds(|it| it.tail_removals) > 10);
+            assert!(kinds(|it| it.segment_bytes as usize * it.tail_segments as usize) > 10);
         }
     }
 }

@@ -33,6 +33,8 @@ pub struct Gaps {
 struct Tally {
     slivers: u32,
     all_lost: bool,
+    /// It lacks others too, which it is excused.
+    has_excuse: bool,
 }
 
 /// What a repair pass has learned about the stripes of its window.
@@ -108,11 +110,13 @@ impl Gaps {
         let (mut earlier, mut exposed) =
             (self.exposed.remove(&span).unwrap_or_default(), BTreeMap::new());
         let tally = |&slice: &Slice| {
-            let (mut tally, mut lacked) = (Tally { slivers: 0, all_lost: true }, StripeSet::new());
+            let (mut tally, mut lacked) =
+                (Tally { slivers: 0, all_lost: true, has_excuse: false }, StripeSet::new());
             for mut stripes in lacking(slice) {
                 lacked |= &stripes;
                 stripes &= required;
                 if found.excused.shards.contains(slice.shard) {
+                    tally.has_excuse |= !stripes.is_disjoint(&found.excused.stripes);
                     stripes -= &found.excused.stripes;
                 }
                 tally.slivers += stripes.len() as u32;
@@ -221,6 +225,20 @@ impl Gaps {
     pub(super) fn behind(&self, at_once: bool) -> BTreeSet<Slice> {
         let lags = self.exposed.values().flatten();
         lags.filter(|(_, lag)| at_once || lag.is_behind()).map(|(&slice, _)| slice).collect()
+    }
+
+    /// The earliest that any of the other slices last had everything.
+    pub(super) fn caught_up_to(&self, but_for: &BTreeSet<Slice>) -> Option<Instant> {
+        let lags = self.exposed.values().flatten().filter(|(slice, _)| !but_for.contains(slice));
+        lags.map(|(_, lag)| lag.caught_up_to()).min()
+    }
+
+    /// The slices that lack required slivers of which they are excused.
+    pub fn excused(&self) -> BTreeSet<Slice> {
+        let spans = self.findings.iter().filter(|(_, it)| !it.excused.stripes.is_empty());
+        let tallies = spans.filter_map(|(span, _)| self.tallies.get(span));
+        let tallies = tallies.flat_map(|it| self.slices.iter().zip(it));
+        tallies.filter(|(_, it)| it.has_excuse).map(|(&slice, _)| slice).collect()
     }
 
     pub(super) fn has_no_copy(&self) -> bool {

@@ -32,6 +32,10 @@ impl Lag {
         self.caught_up_to = self.caught_up_to.min(since);
     }
 
+    pub fn caught_up_to(&self) -> Instant {
+        self.caught_up_to
+    }
+
     pub fn is_behind(&self) -> bool {
         self.caught_up_to.elapsed() > BEHIND_AFTER
     }

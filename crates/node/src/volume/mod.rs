@@ -203,6 +203,12 @@ impl FollowedVolume {
         !self.behind.is_empty()
     }
 
+    /// Its slices have all that it had heard of by then, unless they are behind. `None` if it holds none.
+    pub fn caught_up_to(&self) -> Option<Instant> {
+        let lag = self.gaps.caught_up_to(&self.behind);
+        self.gaps.has_slices().then(|| lag.map_or(self.whole_at, |it| it.min(self.whole_at)))
+    }
+
     /// Whether it knows what it lacks, and has yet to ask the previous holders about that.
     pub fn awaits_survey(&self) -> bool {
         self.gaps().is_some() && self.surveyed.is_none()

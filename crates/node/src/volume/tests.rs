@@ -364,3 +364,20 @@ async fn a_successor_lacks_only_older_stripes_if_the_ledger_says_so_and_it_misse
     sleep(2 * BEHIND_AFTER).await;
     assert!(!lacks_only_older(&rig), "it is out of touch");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slice_that_is_ready_only_by_an_excuse_is_named_until_it_has_those_slivers() {
+    let mut rig = Rig::counted(0..10, 0..8);
+    let excused = |rig: &Rig| Vec::from_iter(rig.volume.gaps().unwrap().excused());
+    assert_eq!(excused(&rig), []);
+    let window = rig.volume.next_window(&rig.disk.lacking()).unwrap();
+    rig.volume.begin_pass(window);
+    let shards = [SLICE.shard].into_iter().collect();
+    rig.volume.note(&Finding::Excused(Excused { shards, stripes: set(8..10) }));
+    rig.volume.end_pass(false, false, &rig.disk.lacking());
+    rig.heartbeat();
+    assert_eq!((rig.lacks(), excused(&rig)), (Some(0), vec![SLICE]));
+    *rig.disk.held.get_mut() = set(0..10);
+    rig.heartbeat();
+    assert_eq!(excused(&rig), []);
+}

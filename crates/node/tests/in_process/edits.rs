@@ -117,6 +117,35 @@ async fn each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_an
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_fetches_its_keys_and_edits_again_when_their_files_have_gone() {
+    let fleet = InMemory::form(settings(Duration::from_secs(2)), Limits::FLASH).await;
+    fleet.client.edit(CreateBucket(bucket())).await.unwrap();
+    let (node, other) = (&fleet.nodes[0], &fleet.nodes[1]);
+    // What a restart would find.
+    let has_both = || {
+        let store = Store::open(node.disk.copy(), "node-0").unwrap();
+        let keys = DataKeys::of(&other.store.keys(), &Unwrapper::new(&SECRET.into()));
+        !store.keys().is_empty() && edited(&store, &keys).contains(&bucket().name)
+    };
+    let is_healed = async || {
+        while other.store.keys().is_empty() || !tokio::task::block_in_place(has_both) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), is_healed()).await.expect("it gets both");
+    for is_removed in [true, false] {
+        let files = node.disk.state().sizes().into_iter().map(|(name, _)| name);
+        for name in files.filter(|it| it.starts_with("keys") || it.starts_with("edits")) {
+            match is_removed {
+                true => node.disk.state().lose_file(&name),
+                false => node.disk.state().cut_file(&name, 10),
+            }
+        }
+        timeout(Duration::from_secs(60), is_healed()).await.expect("it gets both again");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_bound_grows_with_the_record() {
     let (_dir, _stores, client) = start().await;
     let bound = async || client.call_with_retries(&PlanEpoch).await.unwrap().bound_seconds;

@@ -16,7 +16,7 @@ pub(super) const EARLY_AFTER: u32 = 2;
 /// And for this part of the time that a node's data takes at the repair rate,
 const SHARE_OF_COST: f64 = 0.01;
 /// up to this. That outlasts a reboot, or a switch's restart.
-const LONGEST_WAIT: Duration = Duration::from_secs(15 * 60);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(15 * 60);
 
 /// This part of that is left with nothing to spare. It delays the repair by a thousandth of its time,
 /// and saves two racks that reboot together from restarting the weekly change.
@@ -67,17 +67,26 @@ impl Fleet {
     /// Whether the holders of over half of f have failed, each for this long beyond dead-after.
     pub(super) fn have_many_failed(
         &self,
-        wait: impl Fn(&Member) -> Duration,
+        wait: impl Fn(NodeId) -> Duration,
         now: Duration,
     ) -> bool {
-        let is_due = |node, it: &_| self.is_due_for_replacement(node, now.saturating_sub(wait(it)));
+        let is_due =
+            |node, _: &_| self.is_due_for_replacement(node, now.saturating_sub(wait(node)));
         2 * self.most_shards_with(is_due) > self.code.tolerance()
     }
 
-    /// How long a node is waited for, beyond dead-after, before a change starts on its account.
-    pub(super) fn wait_for(&self, member: &Member, for_cost: Duration, now: Duration) -> Duration {
+    /// How long a node is waited for, beyond dead-after, before a change starts on its account. Its
+    /// earlier silences count towards that.
+    pub(super) fn wait_for(
+        &self,
+        node: NodeId,
+        evidence: &Evidence,
+        for_cost: Duration,
+        now: Duration,
+    ) -> Duration {
         let wait = EARLY_AFTER * self.settings.dead_after + for_cost;
-        wait.saturating_mul(2_u32.saturating_pow(self.recent_returns(member, now).into()))
+        let times = 2_u32.saturating_pow(self.recent_returns(self.member(node), now).into());
+        wait.saturating_mul(times).saturating_sub(evidence.earlier_time_away(node, wait))
     }
 
     fn recent_returns(&self, member: &Member, now: Duration) -> u8 {
@@ -86,9 +95,11 @@ impl Fleet {
     }
 
     /// Whether nodes that had over half of f are back, and a change should give them their slices.
-    /// A rack comes up node by node, so this waits for more unless all are there.
-    pub(super) fn have_many_returned(&self, now: Duration) -> bool {
-        let back = || self.nodes().filter(|(_, member)| member.is_back());
+    /// A rack comes up node by node, so this waits for more unless all are there. One that flaps
+    /// has to stay up first.
+    pub(super) fn have_many_returned(&self, evidence: &Evidence, now: Duration) -> bool {
+        let back =
+            || self.nodes().filter(|&(node, it)| it.is_back() && !evidence.is_flapping(node));
         let Some(last) = back().map(|(_, it)| it.absence.back_since.unwrap_or(now)).max() else {
             return false;
         };

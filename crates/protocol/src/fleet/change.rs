@@ -82,6 +82,10 @@ pub struct Readiness {
     pub scope_revision: u32,
     #[serde(default)]
     pub damage: Vec<SliceDamage>,
+    /// Held slices that lack slivers for which its full disk has no room, and which n − f other
+    /// shards have. That makes none of them unready. In order.
+    #[serde(default)]
+    pub excused: Vec<Slice>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -355,6 +359,7 @@ impl Fleet {
         }
         for (node, report) in (0..).map(NodeId).zip(current) {
             report.iter().flat_map(|it| &it.damage).for_each(|it| self.note_damage(node, it));
+            report.iter().flat_map(|it| &it.excused).for_each(|&it| self.note_excused(node, it));
         }
     }
 

@@ -3,8 +3,14 @@
 //! Every volume spans all the racks, so with over f shards away none takes a stripe. A *detour* is a
 //! new volume on the nodes that answer. It opens within the epoch, so it voids no acknowledgement,
 //! moves nothing and leaves a running change alone. The next change makes it a volume like the others.
+//!
+//! A detour is thicker in each domain than the usual volumes. So it is never opened or written if a
+//! domain's loss would take its stripes and none of theirs, and what is judged for the whole fleet, such
+//! as its fill, goes by the usual volumes. Only the margin counts it.
 
-use super::{Assignment, Fault, Fleet, Member};
+use std::collections::BTreeMap;
+
+use super::{Assignment, Fault, Fleet, Member, Usage};
 use crate::{
     ClusterVersion, CommitNumber, Epoch, NodeId, Volume,
     planner::{self, Candidate},
@@ -19,7 +25,10 @@ impl Member {
     /// that is as likely to be their fault.
     pub fn takes_no_uploads(&self) -> bool {
         use Fault::*;
-        matches!(self.fault(), Some(Silent | CrashLoop | Unreachable | ReadErrors | WriteErrors))
+        matches!(
+            self.fault(),
+            Some(Silent | CrashLoop | Unreachable | ReadErrors | WriteErrors | Full)
+        )
     }
 }
 
@@ -34,6 +43,45 @@ impl Fleet {
         self.changes.last().map_or(0, |change| change.detours.len())
     }
 
+    /// All volumes but this epoch's detours.
+    pub fn usual_volumes(&self) -> &[Vec<Assignment>] {
+        &self.committee[..self.committee.len().saturating_sub(self.detours())]
+    }
+
+    /// By volume, then by shard.
+    pub fn usual_holders(&self) -> Vec<Vec<NodeId>> {
+        self.usual_volumes().iter().map(|it| it.iter().map(|it| it.holder).collect()).collect()
+    }
+
+    fn shards_by_domain(&self, volume: &[Assignment]) -> BTreeMap<&str, usize> {
+        let mut shards = BTreeMap::new();
+        for assignment in volume {
+            *shards.entry(&*self.member(assignment.holder).profile.domain).or_default() += 1;
+        }
+        shards
+    }
+
+    /// The most shards of a detour that a domain may have: 2f, or what it has of some usual volume.
+    fn detour_limits(&self) -> impl Fn(&str) -> usize {
+        let (least, mut limits) = (2 * self.code.tolerance(), BTreeMap::new());
+        let shares = self.usual_volumes().iter().flat_map(|it| self.shards_by_domain(it));
+        for (domain, shards) in shares {
+            let limit = limits.entry(domain).or_insert(least);
+            *limit = shards.max(*limit);
+        }
+        move |domain| limits.get(domain).copied().unwrap_or(least)
+    }
+
+    /// One that release 0.3.0 has opened may not be, nor one whose nodes have since moved to other domains.
+    fn is_within_limits(&self, detour: Volume) -> bool {
+        let shares = self.shards_by_domain(self.assignments(detour));
+        let mut thick = shares.into_iter().filter(|it| it.1 > 2 * self.code.tolerance()).peekable();
+        thick.peek().is_none() || {
+            let limit = self.detour_limits();
+            thick.all(|(domain, shards)| shards <= limit(domain))
+        }
+    }
+
     /// The volumes that are to get new stripes, of those that can give them n − f shards. A detour has
     /// more shards in each rack than the others, so it is used only while none of those will do.
     pub fn volumes_to_write(&self, is_away: impl Fn(NodeId) -> bool) -> Vec<Volume> {
@@ -41,26 +89,51 @@ impl Fleet {
             let away = self.assignments(*volume).iter().filter(|it| is_away(it.holder));
             away.count() <= self.code.tolerance()
         };
-        let usual = self.committee.len().saturating_sub(self.detours());
+        let usual = self.usual_volumes().len();
+        let detours = self.volumes().skip(usual).filter(has_quorum);
         match Vec::from_iter(self.volumes().take(usual).filter(has_quorum)) {
-            none if none.is_empty() => self.volumes().skip(usual).filter(has_quorum).collect(),
+            none if none.is_empty() => detours.filter(|&it| self.is_within_limits(it)).collect(),
             some => some,
         }
     }
 
+    /// Whether another may open in this epoch. With no change to come, it would never be evened out.
+    pub fn may_open_detour(&self) -> bool {
+        self.version >= ClusterVersion::V13
+            && self.next_scheduled_change().is_some()
+            && self.detours() < MOST_DETOURS
+    }
+
     /// The holders of a detour round these nodes, if there may be one, and its uploads could be confirmed.
     pub fn plan_detour(&self, is_away: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
-        // With no change to come, it would never be evened out.
-        let is_allowed = self.version >= ClusterVersion::V13
-            && self.next_scheduled_change().is_some()
-            && self.detours() < MOST_DETOURS;
-        if !is_allowed || !self.can_confirm_without(&is_away) {
+        if !self.may_open_detour() || !self.can_confirm_without(&is_away) {
             return None;
         }
+        self.plan_detour_without(is_away)
+    }
+
+    /// The same, by the disks' fills. Nodes that are past the limit get no more shards than an upload
+    /// can do without, unless there is no other detour. A fleet that takes no more parts gets none.
+    pub fn plan_detour_to_fit(
+        &self,
+        usage: &Usage,
+        is_away: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<NodeId>> {
+        let holders =
+            self.plan_detour(&is_away).filter(|_| self.fill(usage) < Fleet::REFUSE_PARTS_AT)?;
+        let is_crowded =
+            |node| usage.disk(node).is_some_and(|it| it.fill() >= Fleet::REFUSE_UPLOADS_AT);
+        if holders.iter().filter(|&&it| is_crowded(it)).count() <= self.code.tolerance() {
+            return Some(holders);
+        }
+        self.plan_detour_without(|it| is_away(it) || is_crowded(it)).or(Some(holders))
+    }
+
+    fn plan_detour_without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
         let candidates = self.nodes().filter_map(|(id, member)| {
             let (capacity, domain) = (member.profile.capacity, &*member.profile.domain);
             let may_gain = member.is_writable() && !member.is_in_maintenance() && !member.leaving;
-            (may_gain && !is_away(id)).then_some(Candidate {
+            (may_gain && !is_left_out(id)).then_some(Candidate {
                 id,
                 capacity,
                 domain,
@@ -68,7 +141,8 @@ impl Fleet {
                 is_pinned: false,
             })
         });
-        planner::plan_one_more(self.code, &Vec::from_iter(candidates), self.committee.len())
+        let (candidates, volumes) = (Vec::from_iter(candidates), self.committee.len());
+        planner::plan_one_more(self.code, &candidates, volumes, self.detour_limits())
     }
 
     /// Whether enough mark replicas are left to store a mark, and to show any other (rule 6).
@@ -90,5 +164,7 @@ impl Fleet {
     }
 }
 
+#[cfg(test)]
+mod random_tests;
 #[cfg(test)]
 mod tests;

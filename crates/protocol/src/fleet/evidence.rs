@@ -6,6 +6,7 @@
 
 mod deafness;
 mod first_signs;
+mod time_away;
 
 use std::time::Duration;
 
@@ -62,6 +63,10 @@ pub struct Condition {
     /// This run of it has found damage that its disk couldn't record.
     #[serde(default)]
     pub has_unrecorded_damage: bool,
+    /// It may lack stripes that were certified after this time of the ledger's, though it is not yet
+    /// `behind` with them.
+    #[serde(default)]
+    pub lacks_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -137,6 +142,8 @@ struct Record {
     /// Its latest heartbeats, between which it got no answer.
     #[serde(default)]
     unanswered: Option<Streak>,
+    #[serde(default)]
+    time_away: Option<time_away::TimeAway>,
 }
 
 /// Events of one kind, with nothing between them that showed the node to be well.
@@ -248,6 +255,13 @@ impl Evidence {
 
     pub fn word_of(&self, node: NodeId) -> Option<Word> {
         self.of(node)?.word
+    }
+
+    /// A time of the ledger's at which it was alive, and up to which it has all that was certified, but
+    /// in the slices with which it is behind.
+    pub fn caught_up_to(&self, node: NodeId) -> Option<Duration> {
+        let sent_after = self.word_of(node)?.sent_after;
+        Some(self.of(node)?.condition.lacks_since.map_or(sent_after, |it| it.min(sent_after)))
     }
 
     /// Whether some coordinator has failed to call it, and none has succeeded since.
@@ -442,10 +456,12 @@ impl Fleet {
         self.note_returns(|node| !was_readable[node.index()]);
         self.note_who_is_back(now);
 
-        let troubled = self.most_shards_with(|node, member| {
-            member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)
-        });
-        evidence.note_outage(troubled > 2 * self.code.tolerance(), now);
+        let is_troubled = |it: &&Assignment| {
+            self.member(it.holder).has_failed()
+                || evidence.nodes[it.holder.index()].is_out_of_touch(dead_after, now)
+        };
+        let troubled = self.usual_volumes().iter().map(|it| it.iter().filter(is_troubled).count());
+        evidence.note_outage(troubled.max() > Some(2 * self.code.tolerance()), now);
         self.cut_off.clear();
         for ((node, member), record) in
             (0..).map(NodeId).zip(&mut self.members).zip(&evidence.nodes)
@@ -467,6 +483,7 @@ impl Fleet {
                 self.cut_off.insert(node);
             }
         }
+        evidence.note_time_away(self, now);
         evidence.failing(self, now).into_iter().for_each(|node| self.note_failure(node));
     }
 

@@ -63,8 +63,9 @@ impl Fleet {
         // An operator needs a day to add nodes. The last bound may be of a fleet that held much less.
         let next = (last.began + epoch).saturating_sub(now).max(DAY.min(epoch));
         let time = next + last.due.saturating_sub(last.began).max(epoch);
+        let usual = self.usual_holders();
         let later =
-            |fills, time: Duration| self.fill_later(&holders, fills, usage, time.as_secs_f64());
+            |fills, time: Duration| self.fill_later(&usual, fills, usage, time.as_secs_f64());
         let fill = match last.finished {
             Some(_) => later(self.measured_fills(usage), time),
             None => later(self.fills_in_change(&holders, usage), last.due.saturating_sub(now))

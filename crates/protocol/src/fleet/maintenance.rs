@@ -42,7 +42,8 @@ impl Fleet {
     }
 
     /// Fails if over f shards would be away with these nodes. A frozen node looks like any other for
-    /// a while, so only those count that have sent a heartbeat since they were `asked`.
+    /// a while, and so does one that has just missed uploads. So only those count that have said, since
+    /// they were `asked`, that they have all that was certified by then.
     pub fn check_maintenance(
         &self,
         nodes: &BTreeSet<NodeId>,
@@ -52,7 +53,7 @@ impl Fleet {
         let margin = self.margin_by(evidence, |node| {
             nodes.contains(&node)
                 || self.member(node).is_in_maintenance()
-                || evidence.word_of(node).map(|it| it.sent_after) < asked
+                || evidence.caught_up_to(node) < asked
         });
         if margin >= 0 {
             return Ok(());

@@ -598,10 +598,15 @@ impl Fleet {
         }
     }
 
-    /// A node's slices count against f until it has read them back whole.
+    /// A node's slices count against f until it has read them back whole, and those that it is handing
+    /// over until their successors have healed.
     pub fn require_read_back(&mut self, node: NodeId) {
-        for assignment in self.committee.iter_mut().flatten().filter(|it| it.holder == node) {
-            assignment.reading = Reading::Overdue;
+        for assignment in self.committee.iter_mut().flatten() {
+            if assignment.holder == node {
+                assignment.reading = Reading::Overdue;
+            } else if assignment.relies_on().any(|other| other == node) {
+                assignment.contents = Contents::Lacking;
+            }
         }
     }
 

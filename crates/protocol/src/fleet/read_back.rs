@@ -12,7 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Fleet, Reading, Turn, Turns, follow_up::FollowUp, turns::CIRCLE};
-use crate::{Epoch, NodeId, Shard, ShardSet, Slice, Volume, fixity::Stamp};
+use crate::{ClusterVersion, Epoch, NodeId, Shard, ShardSet, Slice, Volume, fixity::Stamp};
 
 /// The routine scrub starts again when no change has finished for this long.
 const SCRUB_RESTS_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
@@ -39,6 +39,9 @@ pub struct ReadBack {
     finished: Vec<(Stamp, Turns)>,
     /// Slices that have been unready at each finish since the circle was last closed from that time.
     unchecked: Vec<(Volume, ShardSet, Stamp)>,
+    /// The slices that have been [excused](super::Readiness::excused) slivers since the last finish. From version 14.
+    #[serde(default)]
+    excused: BTreeMap<Volume, ShardSet>,
 }
 
 /// What a node reads of its unread slices, if not all.
@@ -199,11 +202,21 @@ impl Fleet {
         }
     }
 
+    /// The running change will finish without some slivers of this slice, and so gives it no date.
+    pub(super) fn note_excused(&mut self, node: NodeId, Slice { volume, shard }: Slice) {
+        let is_held =
+            self.assignments(volume).get(shard.index()).is_some_and(|it| it.holder == node);
+        if is_held && self.change().is_some() && self.version >= ClusterVersion::V14 {
+            self.read_back.excused.entry(volume).or_default().insert(shard);
+        }
+    }
+
     /// At a finish, once the slices that it has not waited for are overdue.
     pub(super) fn end_turn(&mut self) {
         let (turns, state) = (self.read_back.turns(), &mut self.read_back);
         state.suspects.clear();
         state.damaged.clear();
+        let excused = std::mem::take(&mut state.excused);
         if turns == Turns::ONE && state.began == Stamp::default() {
             // A switch with no stamp, such as a rebuild's, has no date to give.
             return;
@@ -214,7 +227,9 @@ impl Fleet {
         let (checked, earlier) = (state.circle_began(), std::mem::take(&mut state.unchecked));
         for (volume, assignments) in (0..).map(Volume).zip(&self.committee) {
             let shards = (0..).map(Shard).zip(assignments);
-            let mut unready = Vec::from_iter(shards.filter(|it| !it.1.is_ready()).map(|it| it.0));
+            let is_excused = |shard| excused.get(&volume).is_some_and(|it| it.contains(shard));
+            let unready = shards.filter(|it| !it.1.is_ready() || is_excused(it.0));
+            let mut unready = Vec::from_iter(unready.map(|it| it.0));
             for (_, shards, since) in earlier.iter().filter(|it| it.0 == volume) {
                 let still = unready.extract_if(.., |shard| shards.contains(*shard));
                 state.unchecked.push((volume, still.collect(), *since));

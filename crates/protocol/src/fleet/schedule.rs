@@ -37,17 +37,20 @@ impl Fleet {
             false => Duration::ZERO,
         };
         // Any change would replace them.
-        let may_be_a_blip = have_many_failed && !self.have_many_failed(|_| for_cost, now);
+        let left_for_cost =
+            |node| for_cost.saturating_sub(evidence.earlier_time_away(node, for_cost));
+        let may_be_a_blip = have_many_failed && !self.have_many_failed(left_for_cost, now);
         if may_be_a_blip {
             None
         } else if last.finished.is_some() && now >= scheduled {
             Some(Trigger::Schedule)
         } else if now >= last.began + EARLY_AFTER * self.settings.dead_after
-            && self.have_many_failed(|it| self.wait_for(it, for_cost, now), now)
+            && self.have_many_failed(|it| self.wait_for(it, evidence, for_cost, now), now)
         {
             Some(Trigger::Failures)
         } else {
-            (!have_many_failed && self.have_many_returned(now)).then_some(Trigger::Returns)
+            (!have_many_failed && self.have_many_returned(evidence, now))
+                .then_some(Trigger::Returns)
         }
     }
 

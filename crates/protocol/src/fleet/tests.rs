@@ -123,6 +123,17 @@ fn a_leaver_is_retired_only_when_every_slice_has_reported() {
 }
 
 #[test]
+fn rot_that_a_leaver_may_have_forgotten_counts_until_its_successor_has_healed() {
+    let mut fleet = changing();
+    fleet.require_read_back(NodeId(0));
+    unready(&mut fleet, 10);
+    assert_eq!(fleet.margin(), 2);
+    ready(&mut fleet, [10]);
+    fleet.require_read_back(NodeId(0));
+    assert_eq!(fleet.margin(), 4);
+}
+
+#[test]
 fn a_dead_successor_holds_up_its_predecessor_and_not_the_change() {
     let mut fleet = changing();
     ready(&mut fleet, [10]);

@@ -321,6 +321,22 @@ fn a_change_that_reads_everything_dates_a_volume_but_not_past_an_unread_slice() 
 }
 
 #[test]
+fn a_change_dates_no_volume_in_which_a_full_node_does_without_slivers() {
+    let mut fleet = in_turns();
+    fleet.settings.read_back_turns = Turns::ONE;
+    let checked =
+        |fleet: &Fleet| [0, 1].map(|it| fleet.read_back.checked(Volume(it)).commit_number.0);
+    change(&mut fleet);
+    switch(&mut fleet);
+    let report = Readiness { excused: held(&fleet, 0)[..1].into(), ..all_read(&fleet) };
+    report_at(&mut fleet, [0], &report, NOW);
+    read(&mut fleet, 1..10);
+    assert_eq!((fleet.change(), checked(&fleet)), (None, [2, 3]));
+    change(&mut fleet);
+    assert_eq!(checked(&fleet), [4, 4]);
+}
+
+#[test]
 fn the_scrub_rests_for_two_weeks_after_a_finish_and_that_shows_in_a_disks_year() {
     let mut fleet = in_turns();
     let week = Duration::from_secs(7 * 24 * 3600);

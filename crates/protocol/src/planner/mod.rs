@@ -126,15 +126,24 @@ pub fn plan(
 }
 
 /// The holders of one empty volume beside so many others, which stay as they are. No node gets over
-/// f shards of it. No volume ever closes, so a fleet gets only so many more than it needs.
-pub fn plan_one_more(code: Code, candidates: &[Candidate], volumes: usize) -> Option<Vec<NodeId>> {
+/// f shards of it, and no domain over `most_in` that domain, which is at least 2f. No volume ever
+/// closes, so a fleet gets only so many more than it needs.
+pub fn plan_one_more(
+    code: Code,
+    candidates: &[Candidate],
+    volumes: usize,
+    most_in: impl Fn(&str) -> usize,
+) -> Option<Vec<NodeId>> {
     let (n, f) = (code.shards(), code.tolerance());
     let most = (4 * volumes_wanted(code, candidates) + 16).min(MAX_VOLUMES);
     if volumes >= most || candidates.len() * f < n {
         return None;
     }
-    let limits = domain_limits(code, candidates);
-    limits.into_iter().find_map(|domain| divide(code, candidates, domain, f))?.deal(n, 1).pop()
+    let within = |limit: Option<usize>| {
+        let of_domain = |name: &str| limit.unwrap_or_else(|| most_in(name));
+        Shares::deal_one(code, candidates, of_domain)
+    };
+    domain_limits(code, candidates).into_iter().find_map(within)
 }
 
 /// The volumes as they would be with these holders.

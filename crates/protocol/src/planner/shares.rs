@@ -47,16 +47,22 @@ pub struct Limits {
 impl Shares {
     /// By capacity, with no domain and no node over its limit. `None` if there are too few for that.
     pub fn by_domain(code: Code, candidates: &[Candidate], limits: Limits) -> Option<Shares> {
-        let (n, sorted) = (code.shards(), sorted(candidates));
-        let of_domain = |nodes: &[Candidate]| {
-            (nodes.iter().map(weight).sum(), limits.domain.min(nodes.len() * limits.node))
-        };
-        let claims: Vec<(f64, usize)> = domains(&sorted).map(of_domain).collect();
-        (claims.iter().map(|(_, limit)| limit).sum::<usize>() >= n).then(|| {
-            let parts = divide(n as f64, &claims).into_iter().zip(domains(&sorted));
-            let shards = parts.flat_map(|(shards, nodes)| among(nodes, shards, limits.node));
-            Shares::new(code, &sorted, &shards.collect::<Vec<_>>(), limits.domain)
-        })
+        let sorted = sorted(candidates);
+        let shards = among_domains(code, &sorted, |_| limits.domain, limits.node)?;
+        Some(Shares::new(code, &sorted, &shards, limits.domain))
+    }
+
+    /// The holders of a single volume, with a limit for each domain, and f for each node.
+    pub fn deal_one(
+        code: Code,
+        candidates: &[Candidate],
+        of_domain: impl Fn(&str) -> usize,
+    ) -> Option<Vec<NodeId>> {
+        let sorted = sorted(candidates);
+        let mut shards = among_domains(code, &sorted, of_domain, code.tolerance())?;
+        // Or a share that is at its limit could begin just below a half, end just above one, and pass it.
+        shards[0] += NOISE;
+        Shares::new(code, &sorted, &shards, usize::MAX).deal(code.shards(), 1).pop()
     }
 
     /// By capacity, with no node over `limit`.
@@ -145,6 +151,23 @@ fn domains<'a>(sorted: &'a [Candidate<'a>]) -> impl Iterator<Item = &'a [Candida
 
 fn weight(node: &Candidate) -> f64 {
     node.capacity.max(1) as f64
+}
+
+/// Each node's share, or `None` if the limits add up to less than n.
+fn among_domains(
+    code: Code,
+    sorted: &[Candidate],
+    of_domain: impl Fn(&str) -> usize,
+    of_node: usize,
+) -> Option<Vec<f64>> {
+    let claim = |nodes: &[Candidate]| {
+        (nodes.iter().map(weight).sum(), of_domain(nodes[0].domain).min(nodes.len() * of_node))
+    };
+    let claims: Vec<(f64, usize)> = domains(sorted).map(claim).collect();
+    (claims.iter().map(|(_, limit)| limit).sum::<usize>() >= code.shards()).then(|| {
+        let parts = divide(code.shards() as f64, &claims).into_iter().zip(domains(sorted));
+        parts.flat_map(|(shards, nodes)| among(nodes, shards, of_node)).collect()
+    })
 }
 
 fn among(nodes: &[Candidate], shards: f64, limit: usize) -> Vec<f64> {

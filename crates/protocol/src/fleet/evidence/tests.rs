@@ -703,3 +703,65 @@ fn older_stripes_that_a_living_leaver_cannot_give_count_in_the_old_committee() {
     let evidence = behind_with_older(&fleet, &successors[..2], fleet.epoch);
     assert_eq!(fleet.margin_by(&evidence, |_| false), 0);
 }
+
+impl Watch {
+    /// Two nodes are off and up in turn for so many seconds. Gives the changes that this starts.
+    fn cycle(&mut self, times: u32, off: u32, up: u32) -> Vec<Trigger> {
+        let mut changes = vec![];
+        for second in (0..times).flat_map(|_| 0..off + up) {
+            self.run(1, 2, if second < off { Behaviour::Silent } else { Behaviour::Well });
+            if let Some(trigger) = self.trigger().filter(|&it| it != Trigger::Schedule) {
+                let plan = self.fleet.plan(&[], self.now).unwrap();
+                if self.fleet.is_worth_starting(trigger, &plan, self.now) {
+                    self.fleet.switch(&plan, self.now);
+                    changes.push(trigger);
+                }
+            }
+        }
+        changes
+    }
+}
+
+/// The wait is 30 s.
+#[test]
+fn nodes_that_are_mostly_off_are_replaced_and_get_their_slices_back_only_when_they_stay_up() {
+    for (off, up) in (12..29).step_by(4).flat_map(|off| [1, 4, off / 2].map(|up| (off, up))) {
+        let mut watch = Watch::new();
+        let changes = watch.cycle(20, off, up);
+        // Its first silence may be made up for before the third begins.
+        let twice = [Trigger::Failures, Trigger::Returns, Trigger::Failures];
+        assert!(changes == twice[..1] || up > 4 && changes == twice, "{off}, {up}: {changes:?}");
+        assert_eq!(watch.cycle(1, 0, 600), [Trigger::Returns], "off {off} s, up {up} s");
+    }
+}
+
+#[test]
+fn silences_do_not_add_up_if_they_are_brief_or_made_up_for_or_in_maintenance() {
+    assert_eq!(Watch::new().cycle(20, 8, 2), []);
+    assert_eq!(Watch::new().cycle(10, 25, 30), []);
+    let mut watch = Watch::new();
+    watch.fleet.members[..2].iter_mut().for_each(|it| it.maintenance_until = Some(100 * NOW));
+    assert_eq!(watch.cycle(2, 100, 2), []);
+    watch.fleet.members[..2].iter_mut().for_each(|it| it.maintenance_until = None);
+    assert_eq!(watch.cycle(1, 25, 1), []);
+}
+
+#[test]
+fn one_long_silence_delays_no_return_and_does_not_undo_the_doubling() {
+    let mut watch = Watch::new();
+    assert_eq!(watch.cycle(1, 300, 6), [Trigger::Failures, Trigger::Returns]);
+    assert_eq!(watch.cycle(1, 25, 1), []);
+}
+
+#[test]
+fn maintenance_counts_on_no_node_that_lacks_what_was_certified_before_the_command() {
+    let Watch { fleet, mut evidence, now } = Watch::new();
+    for (lacks_since, may_go) in [(None, true), (Some(now - SECOND), false), (Some(now), true)] {
+        let condition = Condition { lacks_since, ..Condition::default() };
+        let word = Word { sent_after: now, report_version: 0 };
+        let heartbeat = Observation::Heartbeat { condition, high_water: CommitNumber(7), word };
+        evidence.note(NodeId(2), Incarnation(0), now, heartbeat);
+        let checked = fleet.check_maintenance(&[NodeId(0), NodeId(1)].into(), &evidence, Some(now));
+        assert_eq!(checked.is_ok(), may_go, "{lacks_since:?}");
+    }
+}
