@@ -85,6 +85,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [planner](planner.md): volumes, and a balanced plan that moves little.
 - [health](health.md): telling a sick node from a healthy one, and from a sick network.
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
+- [limits-of-a-detour](limits-of-a-detour.md): why five racks get no detour, and how a rack's silences add up.
 - [outages](outages.md): a volume that opens round an outage, and how long a rack is waited for.
 - [settings](settings.md): why only the ledger has them, and what changing dead-after does to a running cluster.
 - [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.

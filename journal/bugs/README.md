@@ -1022,3 +1022,15 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [hung-silent](hung-silent.md) | the check's | a node whose flash disk hangs is shown as `silent` |
 | [young-gateway](young-gateway.md) | open | a gateway that has just started refuses overwrites for 3 s when nodes die |
 | [ten-names](ten-names.md) | open | a search of the reads by name can miss a download |
+| [flow-5](flow-5.md) | fixed | a detour left over 2f shards in one rack, whose loss then took certified blobs |
+| [suspect-5](suspect-5.md) | partly fixed | a slow ledger certified a blob that had been lost seconds before |
+| [flow-1](flow-1.md) | fixed | one full disk and one dead rack stopped all uploads |
+| [flow-3](flow-3.md) | fixed | after a blip every upload was refused as "full" until the next change |
+| [flow-4](flow-4.md) | fixed | when disks hung, an upload waited 20 s and got 503 |
+| [flow-2](flow-2.md) | fixed | a rack in a boot loop was never replaced |
+| [suspect-6](suspect-6.md) | fixed | `maintenance` let f shards go while f others lacked uploads |
+| [crypt-5](crypt-5.md) | fixed | a blob counted as checked when it was encrypted |
+| [leavers-rot](leavers-rot.md) | fixed | a retiring node's restart brought the margin back, though its rot was not healed |
+| [excused-date](excused-date.md) | fixed | a change dated blobs as checked, though their slivers had just failed its check |
+| [unmissed-files](unmissed-files.md) | fixed | a running node never missed its keys or its record of edits |
+| [same-checkpoints](same-checkpoints.md) | fixed | nodes that were given `--disk-kind` all wrote their checkpoints at once |
