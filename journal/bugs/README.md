@@ -35,10 +35,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | [two-waits](two-waits.md) | open, with no test | Under Red Stuff a repair waits twice for lost checksums, and a short change is late | – | – |
 | | | **Fixed: lost or denied data** | | |
-| [outside-1](outside-1.md), 2, 3, 4 | fixed | `put --mhl` saved damaged files that it had not matched with their entries | `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` | an unlisted file replaces nothing |
+| [r3-outside-1](r3-outside-1.md), 2, 3, 4 | fixed | `put --mhl` saved damaged files that it had not matched with their entries | `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` | an unlisted file replaces nothing |
 | [outside-5](outside-5.md), outside-16 | fixed | A lifecycle rule that had lost its filter emptied the bucket | `test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more` | a rule needs a filter, as in S3 |
 | [suspect-10](suspect-10.md) | fixed | A rule that an earlier release had misread went on removing versions | `a_rule_is_doubted_if_a_lost_filter_or_a_cut_number_would_remove_more` | the upgrade disables most rules once |
-| [page-1](page-1.md) | fixed | The editors' page overwrote a file unasked, after its uploader had gained rights | `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked` | an uploader who can't read is told that a delivered file is already there |
+| [r3-page-1](r3-page-1.md) | fixed | The editors' page overwrote a file unasked, after its uploader had gained rights | `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked` | an uploader who can't read is told that a delivered file is already there |
 | [stale-removal](stale-removal.md) | fixed | A start that could read neither its index nor a record deleted a file that it needed | `a_file_outlasts_a_removal_that_is_older_than_it` | some space comes back later after a lost index |
 | [editor-10](editor-10.md) | fixed | An old `rclone crypt` took a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | it gets 503 for an empty folder beside a lost object |
 | [ruin-4](ruin-4.md) | fixed | Flash that had lost its log and its slice files never healed if it was over half full | `flash_whose_log_and_entries_are_both_ruined_heals_after_the_wait` | it heals only after `--delete-after` |

@@ -1,26 +1,13 @@
-# outside-1 to 4: `put --mhl` saved damaged files, and refused sound lists
+# outside-1: a rebuild pointed a blob at its discarded copy, on retired nodes
 
-**Found by** an independent test with the ASC's tool, `ascmhl` 1.2.
+**Found by** the outside tester.
 
-| ID | how it showed | cause |
-| --- | --- | --- |
-| outside-1 | By a card's newest list, a damaged clip was saved, a lost one was missed, and `put` exited with 0 | Only that list was read. A later generation need not repeat earlier files |
-| outside-2 | A damaged `Köln.mov` replaced the sound one | A Mac's list spells the accent as a character of its own. Names were compared by their bytes |
-| outside-3 | With a list that had come by mail, nothing was checked and everything was saved | Its own folder was taken for the delivery's |
-| outside-4 | A list in UTF-16 was refused | It was read as UTF-8 |
+**How it showed.** A file was uploaded twice, five nodes retired, and the ledger was rebuilt with them listed. When they were erased the file got 503 for good. So it did if the rebuild was resumed without them, or if the two uploads were cut differently.
 
-In the first three a listed file was not matched with its entry, and a file with no entry was saved like any other. There are more ways to miss a match, such as a name's case.
+**Cause.** A stripe's count of shards included retired nodes, so a copy that no change had handed over tied with the certified one. Retired nodes also became holders again. A run that resumed kept the counts of nodes that had gone.
 
-**The rule.** With `--mhl`, a file that has not been checked replaces nothing. It is still saved under a free key, so a card with a stray file goes through. The lists themselves, and the names that they ignore, are exempt, since they change with each generation.
-To refuse the whole delivery for one stray file was rejected: nearly every card has a `.DS_Store`.
+**Fix.** A node that has handed everything over is a *source*: it is read from, but counts for nothing, and if it has retired is in no slice of the new committee. So every stripe that is kept, a spare too, has n − f shards without it, or is repaired first. If that fails it is named, and the sources in its volume stay previous holders. A run that resumes without a node counts again. The backup's copy is not preferred on a tie, since both then have the same shards on nodes that stay.
 
-**Matching.** The history is read up to the given list, with its renames and ignored names, and a gap in it is refused. A name that is missing is sought by its normal form. If the list has none of the files where it lies, the argument that fits best is its root, and if none fits, nothing is saved.
-A failed check counts until a later generation lists the file again, and the hashes of all other generations must hold.
+**Test.** `no_blob_and_no_slice_is_left_with_a_retired_node`, `a_run_that_resumes_counts_nothing_for_a_node_that_has_gone`. `it_goes_on_without_a_node_that_has_died_…` asserted the stage at which such a run goes on, and now that it counts again, reads no manifest again, and ends with every blob.
 
-**Cost.** To replace an unlisted file takes a `put` without `--mhl`. Two more libraries: `ignore`, and `unicode-normalization`, which the build had already.
-
-**Left.** The chain's hashes of the lists are not checked, so a list that has been edited passes. `ascmhl flatten` repeats renamed and ignored files with no note of that, so `put` calls those missing.
-Whether the key is free is read before the upload, and is no condition of it.
-
-**Tests.** `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` draws 300 histories, spellings, places and faults. `a_list_is_read_in_the_encoding_that_it_shows_or_declares`. `a_file_that_differs_from_the_list_is_not_saved_and_one_that_is_missing_is_named` has the rule.
-Lists that `ascmhl` 1.2 wrote, nested and with a rename and an ignored name, were tried once, outside the tests.
+**Cost.** Discarded copies that were partly on retired nodes are repaired. Leaving a node out repeats the listing and the stages after it, but no reading of sound stripes.

@@ -1,15 +1,16 @@
-# page-1: the editors' page overwrote a file with no Replace
+# page-1: a double click on Replace also overwrote the next file
 
-**Found by** an independent test in Chromium.
+**Found by** an independent test of the pages.
 
-**How it showed.** An editor signed in with the role `upload`, and was then given `write`. Without a reload, a file of an existing name was "saved", and had replaced the other.
+**Seen.** With four conflicts listed, a double click on the first one's Replace overwrote two files.
 
-**Cause.** For a token that can't read, the page sent no condition, and relied on the server to refuse an overwrite by the token's role. It went by the rights that it had seen at loading.
+**Cause.** The first click dropped the row, and the next row's button took the second.
 
-**Fix.** Every put and completion of the page has `If-None-Match: *`, or `If-Match` after Replace. After a 412 the page looks at the key whatever it believes of its rights, and reports a conflict if it may not.
+**Fix.** Every control that changes something is wired by `onPress` in `console/press.js`. It ignores a click on the spot of the last one for 2 s, and for 0.5 s a click on what has just come under a resting pointer. Moving the pointer by 16 pixels ends either. A held Enter presses nothing, and no action runs twice at a time.
+Also a row now stays in its place when its file is replaced.
 
-Asking for the rights anew before each file was rejected: an upload can wait for half an hour, and the rights can change meanwhile.
+Ignoring `event.detail > 1` alone would miss a double click that is slower than the system's limit. Disabling the pressed button would miss page-10, where the first click is on a harmless one.
 
-**Cost.** An uploader who can't read, and adds a delivered file again, is told that the name is already there, where the page said that it was saved. So is one whose answer was lost. To tell equal bytes apart would take the object's ETag, and browsers have no MD5.
+**Test.** `a_double_click_on_replace_overwrites_one_file`, `a_held_enter_presses_nothing`.
 
-**Test.** `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked`, in a real browser, with a small file and one in parts.
+**Cost.** A deliberate second click on the same spot counts only after 2 s.
