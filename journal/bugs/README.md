@@ -13,6 +13,54 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
+| [rights-4](rights-4.md) | open | A member's nameless blobs pass the quotas of all its groups | `scripts/repros rights-4` | |
+| [rights-5](rights-5.md) | open | A revoked link still overwrites or deletes a master | `scripts/repros rights-5` | |
+| [rights-6](rights-6.md) | open | An editor who is moved keeps an old group, and lacks the new one | `scripts/repros rights-6` | |
+| [rights-7](rights-7.md) | open | `events` says that an editor has used the join secret | `scripts/repros rights-7` | |
+| [rights-8](rights-8.md) | open | Behind a load balancer, a token with `--from` works from any network | `scripts/repros rights-8` | |
+| [rights-9](rights-9.md) | open | A moved editor takes his old project's master back | `scripts/repros rights-9` | |
+| [rights-10](rights-10.md) | open | Once his group has gained any right, an editor can't bring back the bucket that he deleted | `scripts/repros rights-10` | |
+| [rights-2](rights-2.md) | open | `reads` of a key shows no download, if the key was edited soon after | `scripts/repros rights-2` | |
+| [rights-11](rights-11.md) | open | A project's auditor finds no reads once its bucket has been deleted | `scripts/repros rights-11` | |
+| [rights-12](rights-12.md), limits-3 | open | Reads that a gateway's full disk has cost leave no `GAP` | `scripts/repros rights-12` | |
+| [rights-13](rights-13.md) | open | A file is served whole just after its takedown | `scripts/repros rights-13` | |
+| [suspect-9](suspect-9.md) | open | A thief's recovery key opens all that is saved after the manual's steps | `scripts/repros suspect-9` | |
+| [suspect-11](suspect-11.md) | open | A paused host gives 404 for a confirmed file, and lists an old value | `scripts/repros suspect-11` | |
+| [crypt-1](crypt-1.md) | open | A file that is put again with `shardtide put` stays plain | `scripts/repros crypt-1` | |
+| [crypt-2](crypt-2.md) | open | A gateway that has missed `upgrade --finish` stores later uploads in plain | `scripts/repros crypt-2` | |
+| [crypt-6](crypt-6.md) | open | After a scan, `nodes --readable` leaves out new disks that have plain bytes | `scripts/repros crypt-6` | |
+| [limits-7](limits-7.md) | open | Once the list of tokens has been full, no right can be taken away | `scripts/repros limits-7` | |
+| [r3-outside-9](r3-outside-9.md) | open | An ID token is taken before it is valid | `scripts/repros r3-outside-9` | |
+| [r3-outside-7](r3-outside-7.md), r3-outside-8 | open | Some issuers can sign nobody in | `scripts/repros r3-outside-7` | |
+| [r3-outside-6](r3-outside-6.md) | open | AWS's SDK for JavaScript can't trade an ID token | `scripts/repros r3-outside-6` | |
+| [r3-restore-2](r3-restore-2.md) | open | After a rebuild, a token with a scope can't restore the blob that it has dropped | `scripts/repros r3-restore-2` | |
+| [limits-1](limits-1.md), r3-clients-17 | open | One token's ZIPs keep every other token's out | `scripts/repros limits-1` | |
+| [limits-2](limits-2.md) | open | ZIPs of a large folder take a gateway far past its `--memory` | `scripts/repros limits-2` | |
+| [limits-4](limits-4.md) | open | Ranged reads of one very large master stall everybody's reads | `scripts/repros limits-4` | |
+| [limits-5](limits-5.md) | open | In an outage, listings of large masters take a gigabyte outside `--memory` | `scripts/repros limits-5` | |
+| [r3-outside-10](r3-outside-10.md) | open | A ZIP with a file and a folder of one name doesn't unpack | `scripts/repros r3-outside-10` | |
+| [r3-outside-11](r3-outside-11.md), r3-page-5 | open | One name such as `9:16` stops a whole folder's ZIP | `scripts/repros r3-outside-11` | |
+| [r3-outside-15](r3-outside-15.md) | open | A ZIP's files are dated hours ahead, or behind | `scripts/repros r3-outside-15` | |
+| [r3-clients-8](r3-clients-8.md) | open | Behind nginx, a ZIP that is cut short arrives as a finished download | `scripts/repros r3-clients-8` | |
+| [r3-outside-12](r3-outside-12.md) | open | A deletion that is undone is posted as two removals | `scripts/repros r3-outside-12` | |
+| [r3-outside-14](r3-outside-14.md) | open | A notification lacks fields that AWS's parser needs | `scripts/repros r3-outside-14` | |
+| [r3-clients-7](r3-clients-7.md) | open | Two tokens' runs of `events --post` share one place in the feed | `scripts/repros r3-clients-7` | |
+| [r3-clients-11](r3-clients-11.md) | open | `events --post --since 0s` misses what is saved before its gateway first answers | `scripts/repros r3-clients-11` | |
+| [r3-outside-13](r3-outside-13.md) | open | A copy in place that asks for encryption gets 400 | `scripts/repros r3-outside-13` | |
+| [r3-outside-17](r3-outside-17.md) | open | A publication on the ledger's database stops all uploads | `scripts/repros r3-outside-17` | |
+| [r3-operator-10](r3-operator-10.md) | open | A slow disk under the primary and etcd's leader stops uploads for 20 s | `scripts/repros r3-operator-10` | |
+| [keel-1](keel-1.md) | open | A slow upload gets 503 once a change has replaced the dead nodes | `scripts/repros keel-1` | |
+| [keel-2](keel-2.md) | open | `put` gives up, and never sends again the parts that are on too few shards | `scripts/repros keel-2` | |
+| [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
+| [keel-4](keel-4.md) | open | A detour is dealt to new nodes in the racks that are away | `scripts/repros keel-4` | |
+| [keel-5](keel-5.md) | open | An empty detour stops all repair, and fails `/readyz/reads` | `scripts/repros keel-5` | |
+| [steward-1](steward-1.md) | open | An edit just after the join secret changes is lost with the ledger's machine | `scripts/repros steward-1` | |
+| [steward-2](steward-2.md) | open | A recovery key that is ended while it is in the secret's file opens the new data key | `scripts/repros steward-2` | |
+| [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
+| [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
+| [r3-porter-1](r3-porter-1.md) | open | A vendor can't deliver a folder that has identical large files | `scripts/repros r3-porter-1` | |
+| [r3-porter-2](r3-porter-2.md) | open | A vendor's rerun sends every saved file again, and fails for one with a new date | `scripts/repros r3-porter-2` | |
+| [r3-porter-4](r3-porter-4.md) | open | A copy in place to another storage class gets 400 | `scripts/repros r3-porter-4` | |
 | | | **Open, with a test that is expected to fail** | | |
 | [lost-purge](lost-purge.md) | open | A blob that has had 410 is back for another grace after a catch-up | `known_bug_a_blob_that_was_purged_just_before_a_catch_up_stays_deleted` | a fix would have denials wait for the purge's row |
 | [recovery-8b](recovery-8b.md#a-command-while-too-few-nodes-answer) | open | A token whose revocation was lost gives a command while no node answers | `known_bug_a_revoked_token_gives_no_command_though_no_node_answers` | a fix would need the join secret in an emergency |
@@ -34,6 +82,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
 | [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | [two-waits](two-waits.md) | open, with no test | Under Red Stuff a repair waits twice for lost checksums, and a short change is late | – | – |
+| [r3-page-2](r3-page-2.md) | open, with no test | On the editors' page, an upload that a quota refuses blocks itself and others | | |
+| [r3-page-3](r3-page-3.md) | open, with no test | On the editors' page, a session that ends during an upload hides the failure | | |
+| [r3-page-4](r3-page-4.md) | open, with no test | The editors' page doesn't follow a change of rights | | |
+| [r3-page-6](r3-page-6.md) | open, with no test | On the editors' page, Search below and the ZIP ignore the view | | |
+| [r3-page-7](r3-page-7.md), r3-page-8 | open, with no test | The editors' page has unclear refusals, a narrow breadcrumb and double downloads | | |
 | | | **Fixed: lost or denied data** | | |
 | [r3-outside-1](r3-outside-1.md), 2, 3, 4 | fixed | `put --mhl` saved damaged files that it had not matched with their entries | `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` | an unlisted file replaces nothing |
 | [outside-5](outside-5.md), outside-16 | fixed | A lifecycle rule that had lost its filter emptied the bucket | `test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more` | a rule needs a filter, as in S3 |

@@ -13,4 +13,4 @@ The known issues admit the 503, but not that `put` can't get past it.
 **A fix, untried.** Give that refusal a cause of its own, on which `put` goes back to `resume`. Have `list_all_parts` say which parts are weak, so that only those are sent.
 Or have the gateway copy a part's weak stripes, as it does a request's own. That would help S3's clients too.
 
-**Test.** [A script](../../tests/regression/commands/put-gives-up-and-never-resends-parts-that-are-on-too-few-shards.py). In its control only f shards die.
+**Test.** [A script](../../tests/regression/commands/put-gives-up-and-never-resends-parts-that-are-on-too-few-shards.py). In its control only f shards die. CI leaves it out, since it takes over a minute.

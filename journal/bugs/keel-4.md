@@ -15,4 +15,4 @@ So a node with no slice is never probed, and `plan_detour` takes it for sound. A
 
 **A fix, untried.** Probe every candidate that has no slice, or leave out all that `unheard` gives after the probes, and any whose last heartbeat is from before the suspects fell silent.
 
-**Test.** [A script](../../tests/regression/changes/a-detour-is-dealt-to-new-nodes-in-the-racks-that-are-away.py). Its control has no newcomers.
+**Test.** [A script](../../tests/regression/changes/a-detour-is-dealt-to-new-nodes-in-the-racks-that-are-away.py). Its control has no newcomers. CI leaves it out, since it is a race.

@@ -13,4 +13,4 @@ So the fleet counts as in an outage, in which no change starts by itself.
 
 **A fix, untried.** That of keel-4. Newcomers can still fail just after a detour has opened, so also leave a volume with no live stripe out of the outage, the margin and the readiness for reads.
 
-**Test.** [A script](../../tests/regression/health/an-empty-detour-stops-all-repair-and-fails-readyz-reads.py). Its control spares the new racks.
+**Test.** [A script](../../tests/regression/health/an-empty-detour-stops-all-repair-and-fails-readyz-reads.py). Its control spares the new racks. CI leaves it out, since it takes over a minute.

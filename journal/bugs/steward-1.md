@@ -13,4 +13,4 @@ By reading, the steps for a lost join secret have the same window.
 
 **Fix, untried.** Trust a page that a known data key authenticates: nodes have no such key, and it was stored on them before its use. Or store the signing key on the nodes, as a data key is, before anything is signed with it.
 
-**Test.** [The script](../../tests/regression/rebuild/an-edit-just-after-the-secret-changes-is-lost-with-the-ledgers-machine.py).
+**Test.** [The script](../../tests/regression/rebuild/an-edit-just-after-the-secret-changes-is-lost-with-the-ledgers-machine.py). CI leaves it out, since it is a race.

@@ -12,4 +12,4 @@ By reading, it is the same for a gateway in a container that has restarted witho
 
 **Fix, untried.** Have every rebuild store a gap, from the backup's last batch until then, which says that gateways which have gone since are missing.
 
-**Test.** [The script](../../tests/regression/events/after-a-catch-up-a-former-gateways-reads-are-gone-with-no-gap.py).
+**Test.** [The script](../../tests/regression/events/after-a-catch-up-a-former-gateways-reads-are-gone-with-no-gap.py). CI leaves it out, since it takes over a minute.

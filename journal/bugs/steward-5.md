@@ -11,4 +11,4 @@ It changes nothing, and can be run again. The manual says neither that, nor to s
 
 **Fix, untried.** Restore into a new database, and rename that. Or give the coordinators' sessions a `lock_timeout` below `deadlock_timeout` for tables' locks, so that they are the ones to give way.
 
-**Test.** [The script](../../tests/regression/rebuild/the-manuals-pg-restore-deadlocks-with-the-coordinators.py). It is a race, and so restores up to 25 times.
+**Test.** [The script](../../tests/regression/rebuild/the-manuals-pg-restore-deadlocks-with-the-coordinators.py). It is a race, and so restores up to 25 times. CI leaves it out, since it may not show.
