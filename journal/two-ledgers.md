@@ -1,5 +1,7 @@
 # Which copy of the ledger confirmed an edit
 
+**Largely superseded** by [one-history](one-history.md). The merge that is described here now judges only what that leaves.
+
 A stale copy of the ledger confirms nothing, but its rows reach the nodes, and a rebuild replayed all rows by their times. So a put that had frozen with the old machine replaced a master that was confirmed later ([backup-5](bugs/backup-5.md)).
 A check before the commit can't prevent that, since a machine can freeze between any check and its commit. The rebuild has to know which edits were confirmed.
 
@@ -64,7 +66,7 @@ A rebuild of a record that is not one history reads it up to six more times, fro
 
 ## Tests
 
-`after_any_edits_of_both_every_confirmed_one_stands` draws every kind of outcome for two copies. It rebuilds from a backup, from the live copy and from the stale one, each once, twice, and killed after every page. CI runs 24 seeds, and `SHARDTIDE_TEST_SEEDS=N` runs the 24 below N.
+`after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` draws every kind of outcome for two copies. It rebuilds from a backup, from the live copy and from the stale one, each once, twice, and killed after every page. CI runs 24 seeds, and `SHARDTIDE_TEST_SEEDS=N` runs the 24 below N.
 Its nodes have made-up slivers, so `a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one` does one such history on the grid, with real processes.
 
 ## An independent review

@@ -14,3 +14,5 @@ After a fork the same goes for holds, and the backup's own edits of names are [n
 To go by the holds and names that stand after the first pass over the record was considered. But that pass doesn't know which removals the replay will skip for a lock, so a mistake would lose a locked version, where the bug only keeps a deleted blob.
 
 **Test.** `an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it`.
+
+**Since [one history](../one-history.md)** the other history's edit is dropped, so the backup's own are not replayed. What is left takes two branches of which neither is attested. No test shows that remainder.

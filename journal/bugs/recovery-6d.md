@@ -30,3 +30,5 @@ could set the grace to nothing, and an honest change of `--abandon-after` record
 
 That breaks no promise. The brief has none about tokens. At 6b9345b a ledger that had gone back had its tokens "as in the backup", and docs/ledger.md said to "revoke again what was revoked since".
 What [the guarantees](../../docs/guarantees.md) have added since is that no such upload, hold or bucket is confirmed, and none is.
+
+**Since [one history](../one-history.md)** such a hold, bucket or command is dropped with its row, once the lost revocation has been attested, which a gateway does within 5 s. It still stands if the ledger that is rebuilt is the very copy that made it, and it has displaced nothing.

@@ -17,3 +17,5 @@ A row is known to be stale if another branch has an attested row, or if no node 
 
 **If neither copy has attested anything since they parted,** the hold may have been confirmed, and it stays. A scan then asks for consent, and after a catch-up the blob counts as lost.
 With the defaults the nodes delete three days after the purge, so it takes that long with no deletion, overwrite or token.
+
+**Since [one history](../one-history.md)** the copy that serves attests within seconds, idle or not, so the stale hold is dropped with its row. Only a fleet whose disks are too full for an attestation can still meet it.

@@ -4,7 +4,6 @@
 //! that it tells of is on the nodes first, even if the gateway that made it has died.
 
 use protocol::{
-    Cause,
     catalog::{Answer, Question, QuestionClass},
     edits::{GetUnsaved, Unsaved},
     to_coordinator::Vouched,
@@ -12,9 +11,9 @@ use protocol::{
 use tokio::time::Instant;
 
 use crate::{
-    Client, Error, Result,
+    Client, Result,
     commit::is_absence,
-    high_water_mark::Commit,
+    high_water_mark::{Commit, is_for_want_of_room},
     lanes::Lane,
     node_marks::{CollectedMarks, MarkQuorum},
     with_retries,
@@ -72,9 +71,10 @@ impl Client {
         // In the other order, a key that is written all the time could never be read.
         let answer = self.call_with_fresh_marks(quorum, lane, question).await?;
         match self.confirm_every_edit().await {
-            // Reads go on while too many nodes are down or full for any edit to be confirmed.
-            Ok(()) | Err(Error::Unavailable(Cause::Nodes, _)) => Ok(answer),
-            Err(why) => Err(why),
+            // Reads go on while the disks are full. Any other failure may be this gateway's alone, or
+            // come from a fence, and the edit may be about to be lost.
+            Err(why) if !is_for_want_of_room(&why) => Err(why),
+            _ => Ok(answer),
         }
     }
 

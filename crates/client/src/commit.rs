@@ -136,7 +136,8 @@ impl Client {
                 self.view().iter().try_for_each(|view| check_is_new(&view.fleet))?
             }
             Some(FoundEdit { moment, .. }) if class == EditClass::Revokes => {
-                self.replicate_revocation(moment.commit_number).await?
+                self.replicate_revocation(moment.commit_number).await?;
+                self.mark_replicator.attestations.lock().note_confirmation();
             }
             // Only their clocks could order the edits of two copies of the ledger.
             Some(FoundEdit { moment, unsaved }) => {
@@ -163,10 +164,10 @@ impl Client {
         let saving = async {
             match self.call_with_retries(&FindEdit { key: command.0 }).await?.map(|it| it.moment) {
                 Some(Moment { epoch: Epoch(0), .. }) => Ok(()),
-                Some(moment) if command.1.class().is_attested() => {
+                // A rebuild drops a stale ledger's, so none of those may pass for saved.
+                Some(moment) => {
                     self.confirm_commit_unforked(Commit::numbered(moment.commit_number), true).await
                 }
-                Some(moment) => self.replicate_mark(moment.commit_number).await,
                 None => Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit")),
             }
         };
@@ -255,7 +256,7 @@ impl Client {
                 return Err(self.why_absent(id).await);
             };
             // The gateway that had it recorded may have stopped before it got this far.
-            self.replicate_mark(moment.commit_number).await?;
+            self.check_commit_unforked(moment.commit_number).await?;
             Ok(certificate)
         };
         let (certificate, checked) = futures::try_join!(get, self.check_tokens().map(Ok))?;

@@ -148,6 +148,7 @@ impl Gateway {
                 client.keep_time(),
                 client.keep_telling_of_uses(),
                 client.compare_clocks(&name),
+                client.keep_attesting(),
                 client.keep_snapshots(),
                 client.keep_rewriting()
             )

@@ -75,6 +75,7 @@ fn row_after(previous: RowId, date: std::time::SystemTime) -> Row {
         found_late: vec![],
         fleet: None,
         finish: None,
+        tips: vec![],
     }
 }
 
@@ -196,6 +197,11 @@ impl Txn {
             self.insert_row(Row { found_late: found_late.into(), ..row }).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn record_tips(&mut self, tips: &[RowId]) -> Result<()> {
+        let row = row_after(self.newest_edit().await?.unwrap_or_default(), self.date_of_rows());
+        self.insert_row(Row { tips: tips.into(), ..row }).await.map(drop)
     }
 
     /// A ledger that catches up goes on from the fleet of the last switch or detour. A scan's is made
@@ -326,12 +332,8 @@ impl Txn {
     pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
-        let is_hold = |it: &Outcome| {
-            matches!(it, Outcome::Held { was_held: None, .. } | Outcome::Saved { .. })
-        };
-        let has_only_holds = !row.outcomes.is_empty() && row.outcomes.iter().all(is_hold);
         row.rebuilt = Some(self.fleet().history.last_rebuild());
-        row.commit_number = (!has_only_holds).then_some(self.changes());
+        row.commit_number = Some(self.changes());
         self.insert_events(&row);
         self.tail.iter_mut().for_each(|(_, rows)| rows.push((row.id, encode(&row))));
         if has_a_token(&row) {

@@ -297,6 +297,24 @@ impl Access {
         }
     }
 
+    /// Those of the tokens, the groups and the issuer.
+    pub fn current_revisions(&self) -> BTreeSet<Revision> {
+        let tokens = self.tokens.iter().map(|(&token, grant)| revision_of(token, grant));
+        let groups = self.groups.values().map(|it| it.revision);
+        tokens.chain(groups).chain(self.issuer.as_ref().map(|it| it.revision)).collect()
+    }
+
+    /// Takes what a dead history has revoked, and gives those that stand. An edit replaces the revision
+    /// that it revokes, so one that is still current has lost its edit.
+    pub fn take_in_dead_revocations(&mut self, revoked: &BTreeSet<TokenHash>) -> Vec<TokenHash> {
+        let current = self.current_revisions();
+        let (void, standing): (Vec<_>, Vec<_>) =
+            revoked.iter().partition(|it| current.contains(it));
+        void.iter().for_each(|revision| _ = self.revoked.remove(revision));
+        standing.iter().for_each(|&token| self.replay_revocation(token));
+        standing
+    }
+
     /// No revision that has been revoked takes the place of one that stands.
     pub(crate) fn would_go_back(&self, known: Option<Revision>, new: Revision) -> bool {
         self.has_revoked(new) && known.is_some_and(|it| !self.has_revoked(it))

@@ -49,7 +49,9 @@ pub const REBUILT: &str = "(rebuilt)";
 
 /// Nanoseconds since 1970, and random bits. Each row's is above that of the row before it, whatever
 /// the clocks say. So they order one history exactly, and two by the time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RowId(pub [u8; 16]);
 
 impl RowId {
@@ -139,7 +141,7 @@ pub struct Row {
     /// The commit number of the last rebuild before it. Earlier versions don't say.
     #[serde(default)]
     pub rebuilt: Option<CommitNumber>,
-    /// By this an attestation covers it. Most rows have only holds, which need none, and leave it out.
+    /// By this an attestation covers it. Earlier releases left it out of a row with only holds.
     #[serde(default)]
     pub commit_number: Option<CommitNumber>,
     /// A rebuild made it that may have lacked the last edits, which no gap would show to the next.
@@ -158,6 +160,10 @@ pub struct Row {
     /// The memos hear of that a heartbeat later, when the leavers may have been unplugged.
     #[serde(default)]
     pub finish: Option<crate::fleet::Finish>,
+    /// A rebuild made it that lacked no confirmed edit. Of the [living](crate::chain) rows that it
+    /// found, these are the last of each branch. An earlier release ignores them, and merges as ever.
+    #[serde(default)]
+    pub tips: Vec<RowId>,
 }
 
 /// A node that has joined with a secret of its own.

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
     ClusterId, ClusterVersion, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
+    chain::Chain,
     edits::{Enrolled, ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
     keys::{DataKeys, MissingKey},
@@ -17,6 +18,7 @@ use protocol::{
 
 use crate::{
     Consent,
+    dead::{self, DeadRows},
     histories::{Bypassed, Histories},
     nodes::{Node, Nodes},
     progress::{Progress, Undone},
@@ -27,10 +29,14 @@ use crate::{
 /// Each answer is about a megabyte.
 const NODES_AT_ONCE: usize = 32;
 
+/// A gateway attests every few seconds, so the ledger's last attestation is among so many rows.
+const MOST_ROWS_BACK: usize = 1 << 16;
+
 const RESTORE: &str = "Check the ledger's address, and restore the latest backup there";
 const LOCKS_GO_TOO: &str = "That also loses every Object Lock that they had set, even for compliance, and every legal hold";
 
-/// The rows that follow the last one that the ledger is sure of. Only their IDs are in memory.
+/// The rows that follow the last one that the ledger is sure of, but for the nodes' [dead] ones. Only
+/// their IDs are in memory.
 pub struct Record {
     cluster: ClusterId,
     /// The cluster's [keys](crate::fleet::keys). A node could name any other.
@@ -76,6 +82,13 @@ pub struct Record {
     pub snapshots: RecordedSnapshots,
     /// The end of a gap that a snapshot covers, but not for the fleet.
     covered_gap: Option<RowId>,
+    /// Of all the rows, the dead too.
+    chain: Chain,
+    pub dead: DeadRows,
+    /// The ledger's own rows, each with whether it would [spoil the catalog](dead::spoils_the_catalog).
+    own: BTreeMap<RowId, bool>,
+    /// This ledger is a stale copy, and has applied dead rows that no replay takes back.
+    pub has_spoiled_the_catalog: bool,
 }
 
 /// Those whose last retirement has not been undone.
@@ -99,8 +112,13 @@ impl Record {
         trusted: Vec<PublicKey>,
         progress: &Progress,
     ) -> Result<Record> {
+        let mut dead = BTreeSet::new();
         'collecting: loop {
-            let record = Record::after_vouched(nodes, remains, trusted.clone(), progress).await?;
+            let mut record =
+                Record::after_vouched(nodes, remains, trusted.clone(), progress, &dead).await?;
+            if record.finds_more_dead(remains, progress, &mut dead).await? {
+                continue;
+            }
             // Such rows keep their IDs, so a backup from before they were found lacks them though it
             // has later ones. Confirmed edits may rest on them.
             for &first in record.histories.first_rows_found_late().range(..=record.vouched) {
@@ -114,6 +132,42 @@ impl Record {
         }
     }
 
+    /// If so it is to be collected again, since much of it is a digest of every row.
+    async fn finds_more_dead(
+        &mut self,
+        remains: &mut Remains,
+        progress: &Progress,
+        dead: &mut BTreeSet<RowId>,
+    ) -> Result<bool> {
+        let mut found = self.chain.dead();
+        self.has_spoiled_the_catalog = found.iter().any(|id| self.own.get(id) == Some(&true));
+        found.retain(|id| self.rows.contains_key(id) && !self.own.contains_key(id));
+        if !found.is_empty() && !progress.has_edits {
+            remains.forget_edits(&found, progress).await?;
+        }
+        dead.extend(&found);
+        Ok(!found.is_empty())
+    }
+
+    /// Adds the ledger's rows up to the vouched one, back to the last that is attested. A branch that
+    /// has left before that is dead, though all its rows are newer.
+    async fn link_vouched_rows(&mut self, remains: &mut Remains) -> Result<()> {
+        let (mut before, mut older, mut count) = (self.vouched.just_after(), Chain::default(), 0);
+        while count < MOST_ROWS_BACK
+            && let rows @ [.., oldest] = &remains.edits_before(before).await?[..]
+        {
+            for row in rows {
+                older.add(row.id, row.into());
+                self.chain.add(row.id, row.into());
+            }
+            (before, count) = (oldest.id, count + rows.len());
+            if older.has_an_attested_row() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// All that they have, whatever the ledger has.
     pub async fn of_nodes(
         nodes: &Nodes,
@@ -121,8 +175,14 @@ impl Record {
         trusted: Vec<PublicKey>,
         progress: &Progress,
     ) -> Result<Record> {
-        let record = Record::listed(nodes, remains, trusted, progress, RowId::default()).await?;
-        record.without_expired(remains, progress).await
+        let (mut dead, first) = (BTreeSet::new(), RowId::default());
+        loop {
+            let mut record =
+                Record::listed(nodes, remains, trusted.clone(), progress, first, &dead).await?;
+            if !record.finds_more_dead(remains, progress, &mut dead).await? {
+                return record.without_expired(remains, progress).await;
+            }
+        }
     }
 
     async fn listed(
@@ -131,6 +191,7 @@ impl Record {
         trusted: Vec<PublicKey>,
         progress: &Progress,
         vouched: RowId,
+        dead: &BTreeSet<RowId>,
     ) -> Result<Record> {
         let cluster = nodes.high_water_mark.cluster;
         let (rows, unsigned, retirements) = Default::default();
@@ -160,6 +221,10 @@ impl Record {
             begins_after_a_loss: false,
             snapshots: RecordedSnapshots::default(),
             covered_gap: None,
+            chain: Chain::default(),
+            dead: DeadRows::new(dead.clone()),
+            own: BTreeMap::new(),
+            has_spoiled_the_catalog: false,
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -187,10 +252,12 @@ impl Record {
         remains: &mut Remains,
         trusted: Vec<PublicKey>,
         progress: &Progress,
+        dead: &BTreeSet<RowId>,
     ) -> Result<Record> {
         let (vouched, replaced) =
             (remains.edits_vouched().await?, remains.replaced_catalog.clone());
-        let mut record = Record::listed(nodes, remains, trusted, progress, vouched).await?;
+        let mut record = Record::listed(nodes, remains, trusted, progress, vouched, dead).await?;
+        record.link_vouched_rows(remains).await?;
         record.covered_gap = replaced.as_ref().and_then(|it| it.gap);
         let mut after = replaced.map_or(vouched, |it| it.fleet_through.min(vouched));
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
@@ -202,6 +269,7 @@ impl Record {
                 if !record.rows.contains_key(&row.id) && row.has_an_unchecked_hold() {
                     record.unanswered.insert(row.id);
                 }
+                record.own.insert(row.id, dead::spoils_the_catalog(row));
                 record.note(row);
             }
             after = last.id;
@@ -267,19 +335,26 @@ impl Record {
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
         // A rebuild's own may follow rows that it only couldn't verify.
         let first = rows.first().filter(|(row, _)| !row.begins_anew).map(|it| it.0.id);
-        rows.retain(|(row, _)| !self.rows.contains_key(&row.id));
+        rows.retain(|(row, _)| !self.rows.contains_key(&row.id) && !self.dead.has_noted(row.id));
         if !rows.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));
             return Ok(vec![]);
         }
         self.firsts.extend(first.filter(|_| page.after == RowId::default()));
         self.histories.add_page(page.rebuilt, page.after, page.through, ids);
+        for (row, _) in
+            rows.extract_if(.., |(row, _)| self.dead.ids.contains(&row.id)).collect::<Vec<_>>()
+        {
+            self.chain.add(row.id, (&row).into());
+            self.dead.note(&row)?;
+        }
         rows.iter().for_each(|(row, _)| self.note(row));
         Ok(rows.into_iter().map(|(row, bytes)| (row, bytes.clone())).collect())
     }
 
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
+        self.chain.add(row.id, row.into());
         self.histories.add_row(row);
         self.begins_after_a_loss |= row.previous.is_origin() && row.rebuilt > Some(CommitNumber(0));
         self.snapshots.note(row);
@@ -333,6 +408,15 @@ impl Record {
         self.rows.contains_key(&row)
     }
 
+    /// Whether the ledger lacks a row that is attested.
+    pub fn has_an_attested_row_of_another(&self) -> bool {
+        self.chain.attested().any(|it| self.has(it) && !self.own.contains_key(&it))
+    }
+
+    fn has_seen(&self, row: RowId) -> bool {
+        self.has(row) || self.dead.has_noted(row)
+    }
+
     pub fn version(&self) -> ClusterVersion {
         self.version
     }
@@ -349,14 +433,14 @@ impl Record {
 
     /// Whether a replay that began after this row would lack any.
     pub fn has_gap_after(&self, row: RowId) -> bool {
-        let is_missing = |id: &RowId| *id > row && !self.rows.contains_key(id);
+        let is_missing = |id: &RowId| *id > row && !self.has_seen(*id);
         self.rows.values().chain(self.unsigned.keys()).any(is_missing)
             || row.is_origin() && self.rows.is_empty()
     }
 
     fn gaps(&self) -> Vec<Gap> {
         let last_before = |id| self.rows.range(..id).next_back().map_or(self.vouched, |it| *it.0);
-        let is_missing = |id: &RowId| *id > self.vouched && !self.rows.contains_key(id);
+        let is_missing = |id: &RowId| *id > self.vouched && !self.has_seen(*id);
         let mut gaps = vec![];
         // A backup from before the record began may have had commits since, and so seem the later.
         let begins_elsewhere =
@@ -412,6 +496,8 @@ impl Record {
         progress.unattested = if is_judged { self.conditional.clone() } else { BTreeSet::new() };
         progress.unattested.retain(|&id| Some(id) >= progress.gap);
         progress.rows_collected = self.collected;
+        progress.tips = self.chain.tips_without(&self.dead.ids).into_iter().collect();
+        progress.revoked_in_dead_rows = self.dead.revoked.clone();
         progress.unanswered = self.unanswered.clone();
         progress.has_a_record = has_backup || self.collected > 0;
         progress.has_every_edit = gaps.is_empty();

@@ -22,6 +22,7 @@ mod claims;
 mod conflicts;
 mod coverage;
 mod date;
+mod dead;
 mod edits;
 mod fleet;
 mod histories;
@@ -337,6 +338,7 @@ impl Rebuild {
             };
             let record = record.insert(bases.choose(&mut remains, found).await?);
             record.check(has_backup, &config.consent, &mut progress)?;
+            record.dead.tell(&config.consent.tell);
             conflicts::judge(&mut remains, &mut progress, &record.bypassed, &config.consent.tell)
                 .await?;
             progress.settings = record.settings.last(has_backup, progress.verdicts.as_ref());
@@ -912,6 +914,7 @@ impl Rebuild {
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
         self.remains.record_found_late(&self.progress.found_late, &self.progress).await?;
+        self.progress.record_chain(&mut self.remains).await?;
         let disks = LastRebuild::sum(self.nodes.members().iter().map(|it| it.disk));
         let rebuild = LastRebuild {
             commit_number: self.fleet.commit_number,

@@ -167,6 +167,12 @@ pub struct Progress {
     /// Names a catch-up that a coordinator has begun unasked.
     #[serde(default)]
     pub runner: Option<u64>,
+    /// The [tips](protocol::edits::Row::tips) of the rows that it replays.
+    #[serde(default)]
+    pub tips: Vec<RowId>,
+    /// By rows that are [dead](crate::dead).
+    #[serde(default)]
+    pub revoked_in_dead_rows: BTreeSet<protocol::TokenHash>,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -281,6 +287,8 @@ impl Progress {
             begins_after_a_loss: false,
             terms: vec![],
             runner: None,
+            tips: vec![],
+            revoked_in_dead_rows: BTreeSet::new(),
             keys: vec![],
             may_lack_last_edits: false,
             tokens_from: None,
@@ -321,6 +329,12 @@ impl Progress {
     /// Whether the ledger has this member as leaving, and not by a guess.
     pub fn is_leaving(&self, member: &Member) -> bool {
         member.leaving && !self.guesses_in_ledger.contains(&member.profile.name)
+    }
+
+    /// One that has gone on without any edits leaves the next free to merge what turns up.
+    pub async fn record_chain(&self, remains: &mut ledger::Remains) -> ledger::Result<()> {
+        let tips = if self.lacks_edits.is_none() { &self.tips[..] } else { &[] };
+        remains.record_chain(tips, &self.revoked_in_dead_rows, self).await
     }
 
     /// It knows of every blob that is held or named, and has found them all.

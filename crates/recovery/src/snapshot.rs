@@ -83,7 +83,10 @@ impl Bases<'_> {
         };
         self.replace(remains, fault, &whole, vouched).await?;
         remains.forget_edits_before(RowId::MAX, progress).await?;
-        Record::collect(nodes, remains, keys.into(), progress).await
+        let mut record = Record::collect(nodes, remains, keys.into(), progress).await?;
+        // They may be older than the snapshot, whose ledger never had them.
+        record.dead.revoked.extend(whole.dead.revoked);
+        Ok(record)
     }
 
     async fn fault(&self, remains: &mut Remains, record: &Record) -> Result<Option<Fault>> {
@@ -105,7 +108,8 @@ impl Bases<'_> {
         record.check(true, &Consent::default(), &mut progress)?;
         conflicts::judge(remains, &mut progress, &record.bypassed, &drop).await?;
         let has_old_rows = record.snapshots.has_old_rows && !record.snapshots.taken.is_empty();
-        Ok(progress.verdicts.is_some_and(|it| has_old_rows || !it.to_take_back.is_empty()))
+        Ok(record.has_spoiled_the_catalog
+            || progress.verdicts.is_some_and(|it| has_old_rows || !it.to_take_back.is_empty()))
     }
 
     /// It changes nothing unless it finds a better base. `None` stands for the empty catalog before the first row.

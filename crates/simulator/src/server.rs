@@ -421,7 +421,7 @@ impl Server {
                 Program::Gateway => {
                     let client = Client::new(network, &coordinators, GATEWAY_MEMORY);
                     handles.lock().client = Some(client.clone());
-                    client.run().await;
+                    tokio::join!(client.run(), client.keep_attesting());
                     Ok(())
                 }
             }

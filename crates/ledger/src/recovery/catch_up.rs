@@ -13,7 +13,7 @@ use sqlx::query_scalar;
 use super::Remains;
 use crate::{
     Owner, Prefetch, Result, Txn, database::Database, decode, holds::DELETED, packed::encode_order,
-    sql::sql, statement_batch::parse, txn::Connection,
+    promotion::Unattended, sql::sql, statement_batch::parse, txn::Connection,
 };
 
 /// Work that was under way, which the record doesn't have.
@@ -25,8 +25,8 @@ const OWNERS_AT_ONCE: usize = 256;
 /// Each of these methods that takes `progress` is one transaction.
 impl Remains {
     /// For a coordinator, which must not keep the lock if it freezes. `None` unless the ledger is marked
-    /// as restored, and has [just been promoted](crate::promotion).
-    pub async fn open_if_promoted(url: &str) -> Result<Option<Remains>> {
+    /// as restored, and [may catch up unasked](crate::promotion).
+    pub async fn open_unattended(url: &str) -> Result<Option<Remains>> {
         let database = Database::new(url)?;
         let db = database.connect().await?;
         let mut remains = Remains::of(database, db, false).await?;
@@ -34,9 +34,10 @@ impl Remains {
         let view = View { commit_number: CommitNumber(0), fleet, access: Arc::default() };
         let (db, commits) = (Connection::new(remains.take_db()), remains.commit_number.into());
         let mut txn = Txn::begin(&remains.database, db, view, commits, vec![]).await?;
-        let is_promoted = txn.is_behind_by_a_promotion().await?;
+        let why = txn.unattended().await?;
         remains.db = Some(txn.db.commit().await?);
-        Ok(is_promoted.then_some(remains))
+        remains.was_serving = why == Some(Unattended::WasServing);
+        Ok(why.map(|_| remains))
     }
 
     /// From now on no coordinator decides anything.
@@ -112,6 +113,17 @@ impl Remains {
             new.extend((!is_own).then_some(it));
         }
         self.end(txn).await.map(|()| new)
+    }
+
+    /// Unless the ledger has no stripes of it.
+    pub async fn own_copy(&mut self, id: ContentId) -> Result<Option<SavedBlob>> {
+        let mut txn = self.begin().await?;
+        let row = txn.db.read(Prefetch::blob(id)).await?.first();
+        let own = match row.is_some_and(|(order, _)| !order.is_empty()) {
+            true => txn.blob(id).await?.filter(|it| !it.stripes.is_empty()),
+            false => None,
+        };
+        self.end(txn).await.map(|()| own.map(|it| SavedBlob::new(&it, false)))
     }
 
     /// Makes each blob these very stripes. If another has one of them, it stops there and gives that.

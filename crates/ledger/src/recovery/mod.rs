@@ -6,6 +6,7 @@
 //! takes the mark away. So no coordinator ever serves a ledger that is half rebuilt.
 
 mod catch_up;
+mod chain;
 mod claims;
 pub(crate) mod found;
 mod from_snapshot;
@@ -60,6 +61,8 @@ pub struct Remains {
     date: ReportedDate,
     /// It was of an earlier version until it was opened.
     pub was_migrated: bool,
+    /// It has been opened to catch up unasked only since it seemed to be the copy that serves.
+    pub was_serving: bool,
     pub commit_number: CommitNumber,
     pub now: Duration,
     pub fleet: Option<Fleet>,
@@ -110,6 +113,7 @@ impl Remains {
         Ok(Remains {
             database,
             was_migrated,
+            was_serving: false,
             progress: query_scalar(PROGRESS).fetch_optional(&mut db).await?,
             view: None,
             date: ReportedDate::default(),

@@ -1,6 +1,7 @@
 //! Every interleaving of an upload, two epoch changes and any failures within f, on the real state
 //! machine. `journal/model-check.md` has the figures, and `--nocapture` prints them afresh.
 
+mod chain;
 mod fence;
 mod freed;
 mod marks;

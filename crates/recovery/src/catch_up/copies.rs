@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use ledger::Remains;
 use protocol::{
-    Blob, ContentId, Lease, SavedBlob, Slice, Stripe, StripeId, StripeSet, Volume,
+    Blob, ContentId, Lease, SavedBlob, Shard, Slice, Stripe, StripeId, StripeSet, Volume,
     edits::{Outcome, Row, RowId},
     to_node::Identify,
 };
@@ -71,13 +71,17 @@ pub struct Copies {
 }
 
 impl Copies {
-    pub async fn of(remains: &mut Remains, is_one_history: bool) -> Result<Copies> {
+    pub async fn of(remains: &mut Remains, progress: &Progress) -> Result<Copies> {
+        let (is_one_history, verdicts) = (progress.is_one_history, progress.verdicts.as_ref());
         let (unsaved, vouched) = (remains.unsaved_rows().await?, remains.edits_vouched().await?);
         let (mut copies, mut disputed) = (Copies::default(), None);
         let visit = |row: Row, _| {
             let is_on_the_nodes = !unsaved.contains(&row.id);
-            for outcome in &row.outcomes {
-                if !copies.note(row.id, outcome, is_on_the_nodes, is_one_history) {
+            for (place, outcome) in (0..).zip(&row.outcomes) {
+                let is_void = matches!(outcome, Outcome::Purged { blob } if verdicts.is_some_and(|it| {
+                    it.overruled.contains(&(row.id, place)) && !it.held_in_vain.contains(blob)
+                }));
+                if !is_void && !copies.note(row.id, outcome, is_on_the_nodes, is_one_history) {
                     disputed = Some(row.id);
                 }
             }
@@ -158,7 +162,10 @@ impl Copies {
                 Outcome::Saved { blob } if self.stands(row, blob) => Some(blob),
                 _ => None,
             }));
-            let saved = remains.without_own(saved).await?;
+            let mut saved = remains.without_own(saved).await?;
+            if !progress.is_one_history {
+                saved = without_unsafe_replacements(nodes, remains, saved).await?;
+            }
             let groups = Vec::from_iter(saved.chunks(BLOBS_A_GROUP).map(|it| describe(nodes, it)));
             let groups: Vec<_> = stream::iter(groups).buffered(GROUPS_AT_ONCE).collect().await;
             let blobs = groups.into_iter().collect::<Result<Vec<_>>>()?.concat();
@@ -174,6 +181,61 @@ impl Copies {
     }
 }
 
+/// With two histories, either copy of a blob may be garbage to the ledger that has served. So the
+/// ledger's own gives way only to one that n − f shards have.
+async fn without_unsafe_replacements<'a>(
+    nodes: &Nodes,
+    remains: &mut Remains,
+    saved: Vec<&'a SavedBlob>,
+) -> Result<Vec<&'a SavedBlob>> {
+    let mut safe = vec![];
+    for new in saved {
+        match remains.own_copy(new.id).await? {
+            Some(own) if !has_a_quorum(nodes, new).await => {
+                if !has_a_quorum(nodes, &own).await {
+                    let id = new.id;
+                    return needs_scan(format!("too few shards have either copy of blob {id}"));
+                }
+            }
+            _ => safe.push(new),
+        }
+    }
+    Ok(safe)
+}
+
+/// Whether n − f shards have each of its stripes.
+async fn has_a_quorum(nodes: &Nodes, blob: &SavedBlob) -> bool {
+    let (code, blobs) = (nodes.high_water_mark.code, [blob]);
+    let shards = (0..code.shards() as u16).map(|it| identify(nodes, Shard(it), &blobs, true));
+    let answers = join_all(shards).await;
+    let on_a_quorum = |id| {
+        let all = || answers.iter().filter_map(|found| found.get(&id).copied());
+        all().find(|&stripe| all().filter(|&it| it == stripe).count() >= code.quorum().to_write())
+    };
+    blob.blob(on_a_quorum).is_some()
+}
+
+/// What this shard has under the numbers of these blobs' stripes.
+async fn identify(
+    nodes: &Nodes,
+    shard: Shard,
+    blobs: &[&SavedBlob],
+    is_patient: bool,
+) -> BTreeMap<StripeId, Stripe> {
+    let (mut wanted, mut found) = (BTreeMap::<Volume, BTreeSet<_>>::new(), BTreeMap::new());
+    for StripeId { volume, number } in blobs.iter().flat_map(|it| it.stripes()) {
+        wanted.entry(volume).or_default().insert(number);
+    }
+    for (volume, numbers) in wanted {
+        for numbers in Vec::from_iter(numbers).chunks(STRIPES_A_CALL) {
+            let (slice, stripes) = (Slice { volume, shard }, numbers.iter().copied().collect());
+            let stripes = ask(nodes, slice, &stripes, is_patient).await;
+            found.extend(stripes.into_iter().map(|it| (it.id, it)));
+        }
+    }
+    found
+}
+
 /// Asks one node after another for the stripes' roots, until each blob matches its row. A node may lack
 /// some, or have another upload's under their numbers.
 async fn describe(nodes: &Nodes, saved: &[&SavedBlob]) -> Result<Vec<Blob>> {
@@ -181,18 +243,8 @@ async fn describe(nodes: &Nodes, saved: &[&SavedBlob]) -> Result<Vec<Blob>> {
     let (shards, first) =
         (nodes.high_water_mark.code.shards(), rand::random_range(0..usize::from(u16::MAX)));
     for turn in 0..2 * shards {
-        let shard = protocol::Shard(((first + turn) % shards) as u16);
-        let mut wanted = BTreeMap::<Volume, BTreeSet<_>>::new();
-        for StripeId { volume, number } in left.iter().flat_map(|it| it.stripes()) {
-            wanted.entry(volume).or_default().insert(number);
-        }
-        for (volume, numbers) in wanted {
-            for numbers in Vec::from_iter(numbers).chunks(STRIPES_A_CALL) {
-                let (slice, stripes) = (Slice { volume, shard }, numbers.iter().copied().collect());
-                let stripes = ask(nodes, slice, &stripes, turn >= shards).await;
-                found.extend(stripes.into_iter().map(|it| (it.id, it)));
-            }
-        }
+        let shard = Shard(((first + turn) % shards) as u16);
+        found.extend(identify(nodes, shard, &left, turn >= shards).await);
         left.retain(|it| it.blob(|id| found.get(&id).copied()).map(|it| blobs.push(it)).is_none());
         if left.is_empty() {
             return Ok(blobs);

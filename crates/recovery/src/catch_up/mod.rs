@@ -22,6 +22,7 @@ use protocol::{
     CatchUp, CommitNumber, Lease, SealKeys, Secrets,
     fence::{Fence, is_superseded},
     fixity::Stamp,
+    fleet::Fleet,
     read_leases::PROMISE_LASTS,
     to_node::Allegiance,
 };
@@ -114,7 +115,9 @@ impl Run<'_> {
         let own_term =
             remains.fleet.as_ref().map(|it| it.history.last_rebuild()).unwrap_or_default();
         let is_newer = |term| is_superseded(own_term, &first.progress.terms, term);
-        if self.runner.is_some() && first.nodes.all.iter().any(|it| is_newer(it.term)) {
+        if self.runner.is_some() && first.nodes.all.iter().any(|it| is_newer(it.term))
+            || remains.was_serving && first.lacks_an_attested_row && first.progress.terms.is_empty()
+        {
             return Err(Superseded.into());
         }
 
@@ -144,6 +147,7 @@ impl Run<'_> {
         }
 
         show(7, "finishing", 0, 0);
+        progress.record_chain(&mut remains).await?;
         sleep_until(leases_end).await;
         for lease in &mut suspects {
             let first = survey.copies.first_blocks.get(&lease.volume);
@@ -155,6 +159,10 @@ impl Run<'_> {
         let usage = fleet::usage(&fleet, &survey.nodes, blobs);
         let began = Stamp { commit_number: term, date: remains.earliest_date().into() };
         let fleet = |now| {
+            // Nodes may have joined an earlier catch-up's ledger, which was lost at once.
+            while fleet.epoch.0 + Fleet::EPOCHS_SKIPPED <= survey.nodes.latest_epoch().0 {
+                fleet.epoch.0 += Fleet::EPOCHS_SKIPPED;
+            }
             fleet.begin_term(began, &usage, now);
             fleet.allow_for_fetching_edits(edits_bytes);
             fleet

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    ClusterVersion, CommitNumber, NodeId, Slice,
+    ClusterVersion, CommitNumber, Epoch, NodeId, Slice,
     edits::Row,
     fleet::{Finish, Fleet, Member},
     report::NodeState,
@@ -31,6 +31,7 @@ pub struct Survey {
     finish: Option<Finish>,
     pub copies: Copies,
     pub rows_lacked: u64,
+    pub lacks_an_attested_row: bool,
 }
 
 /// Another cluster's ledger is refused before it is migrated.
@@ -110,8 +111,16 @@ impl Survey {
             nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
 
             let (copies, fleet) = (Copies::default(), own.clone());
-            let mut survey =
-                Survey { nodes, progress, fleet, finish: None, copies, rows_lacked: 0 };
+            let (finish, lacks_an_attested_row) = (None, record.has_an_attested_row_of_another());
+            let mut survey = Survey {
+                nodes,
+                progress,
+                fleet,
+                finish,
+                copies,
+                rows_lacked: 0,
+                lacks_an_attested_row,
+            };
             survey.find_last_switch(remains).await?;
             data_keys.merge(&survey.fleet.data_keys);
             survey.fleet.data_keys = data_keys;
@@ -159,7 +168,10 @@ impl Survey {
         is_fenced: bool,
     ) -> Result<()> {
         self.note_finish();
-        if self.nodes.latest_epoch() > self.fleet.epoch && !self.may_ignore_switch() {
+        if record.dead.epoch.is_some() && !self.has_every_volume() {
+            return needs_scan("a stale copy of the ledger has made a volume, which has slivers");
+        }
+        if self.nodes.latest_epoch() > self.fleet.epoch && !self.may_ignore_switch(record) {
             return needs_scan("the nodes know of a switch, or a scan, that no row records");
         }
         let is_left_out = |Node { profile, memo, high_water_mark: mark, .. }: &&Node| {
@@ -191,13 +203,17 @@ impl Survey {
                 (run.tell)(line)
             }
         };
+        record.dead.tell(&tell);
         conflicts::judge(remains, progress, &record.bypassed, &tell).await?;
         // Not every edit can be taken back, so that begins at a snapshot.
-        if progress.verdicts.as_ref().is_some_and(|it| !it.to_take_back.is_empty()) {
+        // A promoted standby's own were in flight beside the rows that it lacks, and may take effect.
+        if record.has_spoiled_the_catalog && run.runner.is_none()
+            || progress.verdicts.as_ref().is_some_and(|it| !it.to_take_back.is_empty())
+        {
             return needs_scan("this copy has made edits that give way to another copy's");
         }
         progress.settings = record.settings.last(true, progress.verdicts.as_ref());
-        self.copies = Copies::of(remains, progress.is_one_history).await?;
+        self.copies = Copies::of(remains, progress).await?;
         Ok(())
     }
 
@@ -214,16 +230,43 @@ impl Survey {
         self.fleet.is_fenced_by(|id| members.get(&id).is_some_and(|node| counts(node)))
     }
 
-    /// Not if slivers have been sent to a volume that it has made, whose numbers would be leased again.
-    fn may_ignore_switch(&self) -> bool {
+    /// If slivers have been sent to another, its numbers would be leased again.
+    fn has_every_volume(&self) -> bool {
+        self.nodes.volumes().iter().all(|it| it.index() < self.fleet.committee.len())
+    }
+
+    /// One of a dead history has confirmed nothing, however many nodes have heard of it.
+    fn may_ignore_switch(&self, record: &Record) -> bool {
         let (members, Survey { nodes, fleet, .. }) = (self.members(), self);
         let epoch_of = |id| {
             let node = members.get(&id).filter(|it| !it.is_salvaging)?;
             Some(node.high_water_mark.epoch.max(node.memo.epoch))
         };
-        fleet.may_ignore_switch(nodes.latest_epoch(), epoch_of)
+        let latest = nodes.latest_epoch();
+        (record.dead.epoch >= Some(latest)
+            || self.follows_a_lost_catch_up()
+            || fleet.may_ignore_switch(latest, epoch_of))
             && nodes.finished() <= fleet.epoch
-            && nodes.volumes().iter().all(|it| it.index() < fleet.committee.len())
+            && self.has_every_volume()
+    }
+
+    /// Whether the only later switch is the one with which a catch-up from this very fleet began. That
+    /// keeps the committee, which gets its row before anything is confirmed. A scan skips as many
+    /// epochs, but leaves a note on each disk.
+    fn follows_a_lost_catch_up(&self) -> bool {
+        let Survey { nodes, fleet, .. } = self;
+        let is_explained = |epoch: Epoch| {
+            let skipped = epoch.0.saturating_sub(fleet.epoch.0);
+            skipped == 0 || skipped > 1 && skipped % Fleet::EPOCHS_SKIPPED == 1
+        };
+        let is_unscanned = |node: &Node| {
+            node.last_rebuild.is_none_or(|it| it.commit_number <= fleet.history.last_scan())
+        };
+        nodes.all.iter().any(|node| node.term > fleet.history.last_rebuild())
+            && is_explained(nodes.successors.epoch)
+            && nodes.all.iter().all(|node| {
+                is_unscanned(node) && is_explained(node.high_water_mark.epoch.max(node.memo.epoch))
+            })
     }
 
     /// Those who have left may have been unplugged since, and their secrets have ended.

@@ -1,4 +1,4 @@
-//! Catching up beside a coordinator, when a failover has lost commits.
+//! Catching up beside a coordinator, when a failover has lost commits, or a stale copy's mark turns up.
 
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ impl Watch {
 
     /// Gives the pause before the next look.
     async fn look(&mut self, ledger: &str, network: &Network) -> Result<Duration> {
-        let Some(remains) = Remains::open_if_promoted(ledger).await? else {
+        let Some(remains) = Remains::open_unattended(ledger).await? else {
             return Ok(FIRST_PATIENCE);
         };
         if remains.progress::<Progress>()?.is_some_and(|it| self.is_anothers(&it)) {

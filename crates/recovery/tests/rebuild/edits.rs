@@ -1,6 +1,7 @@
 //! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
 //! ledger's rows to the nodes.
 
+mod dead_rows;
 mod holds;
 mod late_rows;
 mod locks;
@@ -1023,7 +1024,7 @@ async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_mi
 async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put(db: &Scratch) {
     for confirmed in 0..2 {
         db.lose();
-        let rig = Rig::start(db).await;
+        let rig = Rig::start_upgraded(db).await;
         rig.edit(&[]).await;
         rig.back_up().await;
         for blob in 0..2 {
@@ -1036,7 +1037,8 @@ async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put(db: &S
         // What a rebuilt ledger attests says nothing for the rows that it has taken over.
         for _ in 0..2 {
             rig.rebuild(Consent::default()).await.unwrap();
-            rig.assert_names(&[("a", Some(confirmed)), ("b", Some(2)), ("c", Some(2))]).await;
+            let [b, c] = [0, 1].map(|copy| (copy == confirmed).then_some(2));
+            rig.assert_names(&[("a", Some(confirmed)), ("b", b), ("c", c)]).await;
             rig.edit(&[Attest]).await;
             db.restore();
         }

@@ -1,8 +1,8 @@
 //! No edit that displaces anything goes round the nodes' marks, and nobody is told of one that has none.
 
 use protocol::catalog::{
-    BucketSetting, ConfigureBucket, DeleteObjects, GetBucket, GetObject, Idempotent, ListObjects,
-    RefuseWrite, Rule, Versioning, Walk,
+    BucketSetting, ConfigureBucket, DeleteObjects, GetBucket, GetObject, GetStamp, Idempotent,
+    ListObjects, RefuseWrite, Rule, Versioning, Walk,
 };
 use protocol::clocks::ReportClocks;
 
@@ -145,6 +145,20 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
     go_back_on(&db, edit, async |_| (), async |_, ()| ()).await;
 }
 
+/// Or a rebuild could not tell this ledger from a stale copy, though it has only confirmed a hold.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_first_confirmation_of_a_run_leaves_an_attested_row() {
+    let db = Scratch::sqlite();
+    let look = async |_: &Client| {
+        let (rows, mut chain) = (rows(&db).await, protocol::chain::Chain::default());
+        rows.iter().for_each(|row| chain.add(row.id, row.into()));
+        let is_hold = |it: &Outcome| matches!(it, Outcome::Held { .. });
+        let hold = rows.iter().find(|row| row.outcomes.iter().any(is_hold)).unwrap();
+        assert!(chain.attested().any(|it| it > hold.id), "{rows:?}");
+    };
+    go_back_on(&db, look, async |_| (), async |_, ()| ()).await;
+}
+
 /// The gateway that makes a bucket and a key dies before any node has heard. Another one tells of them.
 async fn a_restore_is_noticed_after(tell: impl AsyncFnOnce(&Client)) {
     let lose = async |coordinators: &[String]| {
@@ -183,4 +197,31 @@ async fn nor_listed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nor_is_its_bucket_found() {
     a_restore_is_noticed_after(async |it| it.ask(&GetBucket("reels".into())).await.unwrap()).await;
+}
+
+/// Two of four nodes are enough for a read, and too few to store the edit, which a failover may yet lose.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn no_answer_shows_an_edit_that_the_nodes_can_not_store_unless_they_are_full() {
+    for are_full in [false, true] {
+        let settings = crate::rig::settings(Duration::from_secs(3600));
+        let mut fleet = crate::rig::InMemory::form(settings, store::Limits::FLASH).await;
+        let client = fleet.client.clone();
+        client.edit(create()).await.unwrap();
+        for nth in 0..2 {
+            match are_full {
+                true => fleet.nodes[nth].disk.state().room = 0,
+                false => _ = fleet.stop(nth),
+            }
+        }
+        // More than a full disk has kept room for.
+        let keys = Vec::from_iter((0..2000).map(|it| (format!("{it:01000}"), Expect::Anything)));
+        for keys in keys.chunks(DeleteObjects::MOST_KEYS) {
+            let key = client.call_with_retries(&GetStamp { is_exact: false }).await.unwrap().key;
+            let delete = Idempotent(key, DeleteObjects::of("reels".into(), keys.into()), None);
+            client.call_with_retries(&delete).await.unwrap().unwrap();
+        }
+        let list = ListObjects(Walk { bucket: "reels".into(), limit: 9, ..Walk::default() });
+        let listed = client.ask(&list).await.map(drop).map_err(|why| why.cause());
+        assert_eq!(listed, if are_full { Ok(()) } else { Err(Cause::Nodes) });
+    }
 }

@@ -68,8 +68,8 @@ async fn a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed(db: &Scratc
         remove(&rig.archive, stripe_id(blob, 0)).await;
     }
     db.restore();
+    // They are this ledger's own, or they would be dropped with their row.
     rig.edit(&[Hold(1, "bo"), Hold(2, "bo")]).await;
-    db.restore();
 
     // Blob 1 was never purged, so it is lost.
     let refusal = rig.rebuild(Consent::default()).await.unwrap_err();

@@ -16,21 +16,19 @@ impl Rig<'_> {
         rig
     }
 
-    async fn rebuild_from_backup(&self) -> String {
+    pub(super) async fn rebuild_from_backup(&self) -> String {
         self.db.restore();
         let told = self.rebuild(Consent::default()).await.unwrap();
-        // As when the nodes have followed that ledger, so that the next begins after it.
-        let number = self.ask(|txn| async move { Ok(txn.commit_number()) }.boxed()).await;
-        self.archive.set_commit_number(number.0);
+        self.follow().await;
         told
     }
 
-    fn store(&self, pages: Vec<RowPage>) {
+    pub(super) fn store(&self, pages: Vec<RowPage>) {
         pages.into_iter().for_each(|page| self.archive.stores[3].add_edits(page).unwrap());
     }
 
     /// Every node is replaced by one that has only fetched the present ledger's record.
-    async fn replace_every_copy_of_the_record(&mut self) {
+    pub(super) async fn replace_every_copy_of_the_record(&mut self) {
         let ledger = open(self.db).await;
         let (seen, view) = (ledger.cache().commit_number(), ledger.cache().view().clone());
         self.archive = Archive::start().await;
@@ -74,9 +72,8 @@ async fn what_became_of_each_stands_in_every_later_rebuild_whichever_nodes_are_l
         rig.confirm(&[Tag("a", 1)]).await;
         rig.store(late);
         rig.rebuild_from_backup().await;
-        rig.assert_names(&[("a", Some(0)), ("b", Some(1))]).await;
-        // This rests on the put, which that rebuild has carried out.
-        rig.confirm(&[Tag("b", 1)]).await;
+        rig.assert_names(&[("a", Some(0)), ("b", None)]).await;
+        rig.confirm(&[Put("c", 1)]).await;
         let confirmed = catalog(&rig).await;
         for _ in 0..2 {
             if are_replaced {

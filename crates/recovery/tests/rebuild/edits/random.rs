@@ -143,7 +143,7 @@ async fn catalog(txn: &mut Txn, is_exact: bool) -> ledger::Result<BTreeMap<Strin
     Ok(all)
 }
 
-async fn hidden(db: &Scratch) -> String {
+pub(super) async fn hidden(db: &Scratch) -> String {
     let ledger = open(db).await;
     let (since, now) = (ledger.cache().commit_number(), Duration::ZERO);
     let list = ListHidden { bucket: "reels".into(), prefix: String::new(), after: None, now: None };

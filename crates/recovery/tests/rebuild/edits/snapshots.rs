@@ -347,7 +347,7 @@ async fn a_stale_copys_edit_undoes_none_that_only_the_snapshot_replays() {
         is_lost.then(|| db.lose());
         let told = rig.rebuild(Consent::default()).await.unwrap();
         assert!(told.contains("Beginning at"), "{told}");
-        rig.assert_names(&[("a", Some(1)), ("b", Some(2))]).await;
+        rig.assert_names(&[("a", Some(1)), ("b", None)]).await;
         assert!(rig.tokens(&["stolen"]).await.is_empty());
     }
 }

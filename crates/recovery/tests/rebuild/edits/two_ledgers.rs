@@ -1,11 +1,12 @@
 //! Two copies of the ledger take edits, and only one confirms any. However often it is then rebuilt,
-//! and from whichever copy, every confirmed edit stands.
+//! and from whichever copy, it has the catalog of the copy that served.
 
 use std::collections::BTreeMap;
 
 use protocol::{
     ClusterVersion,
     catalog::{DefaultRetention, LockPeriod},
+    edits::Outcome,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -91,7 +92,7 @@ impl Rig<'_> {
     }
 
     /// As if these rows had been made only now.
-    fn store_as_new(&self, pages: Vec<RowPage>) {
+    pub(super) fn store_as_new(&self, pages: Vec<RowPage>) {
         let mut last = None;
         for (page, row) in pages.iter().flat_map(|page| std::iter::repeat(page).zip(&page.rows)) {
             let row: Row = encoding::decode(row).unwrap();
@@ -103,14 +104,21 @@ impl Rig<'_> {
         }
     }
 
-    /// Gives the catalog as it was at the fork, in the live copy, and after every way of rebuilding.
-    async fn fork_and_rebuild(
+    /// As when the nodes have followed this ledger, so that the next rebuild begins after it.
+    pub(super) async fn follow(&self) {
+        let number = self.ask(|txn| async move { Ok(txn.commit_number()) }.boxed()).await;
+        self.archive.set_commit_number(number.0);
+    }
+
+    /// Leaves the source in the database. Gives the catalog at the fork, and that of the live copy.
+    async fn fork(
         &self,
         live: &[Edit],
         stale: &[Edit],
         source: Source,
-    ) -> [Catalog; 3] {
-        let at_fork = catalog(self).await;
+        catalog: impl AsyncFn() -> Catalog,
+    ) -> [Catalog; 2] {
+        let at_fork = catalog().await;
         self.back_up().await;
         let mut late = vec![];
         match source {
@@ -120,7 +128,9 @@ impl Rig<'_> {
         }
         self.db.restore();
         self.confirm(live).await;
-        let confirmed = catalog(self).await;
+        // A gateway attests that attestation too, since the copy may have no other row of its own.
+        self.edit(&[Attest]).await;
+        let confirmed = catalog().await;
         match source {
             Source::Backup { is_stale_first: true } => {}
             Source::LiveCopy => self.vouch().await,
@@ -133,6 +143,18 @@ impl Rig<'_> {
         if let Source::Backup { .. } = source {
             self.db.restore();
         }
+        [at_fork, confirmed]
+    }
+
+    /// Gives the catalog as it was at the fork, in the live copy, and after every way of rebuilding.
+    async fn fork_and_rebuild(
+        &self,
+        live: &[Edit],
+        stale: &[Edit],
+        source: Source,
+    ) -> [Catalog; 3] {
+        let [at_fork, confirmed] =
+            self.fork(live, stale, source, async || catalog(self).await).await;
         self.db.back_up();
         self.rebuild(Consent::default()).await.unwrap();
         let rebuilt = catalog(self).await;
@@ -146,18 +168,14 @@ impl Rig<'_> {
 }
 
 async fn an_edit_that_was_never_confirmed_displaces_none_that_was(db: &Scratch) {
-    let rig = Rig::start(db).await;
+    let rig = Rig::start_upgraded(db).await;
     for setup in [&[][..], &LOCKING] {
         for source in SOURCES {
             rig.confirm(&[setup, &KEYS.map(|key| Put(key, 0))].concat()).await;
             let live = [Put("a", 1), Tag("b", 1), Put("c", 1)];
             let stale = [Put("a", 2), RemoveNewest("b"), Delete("c"), Put("other", 2)];
-            let [_, confirmed, mut rebuilt] = rig.fork_and_rebuild(&live, &stale, source).await;
-            rebuilt.retain(|what, _| !what.contains("other"));
+            let [_, confirmed, rebuilt] = rig.fork_and_rebuild(&live, &stale, source).await;
             assert_eq!(rebuilt, confirmed, "{source:?}");
-            // No edit is dropped only for want of proof.
-            rig.assert_names(&[("other", Some(2))]).await;
-            rig.edit(&[RemoveNewest("other")]).await;
         }
     }
 }
@@ -217,11 +235,9 @@ async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_an_empty_bucket_that_was_found_to_exist_and_it_fills_no_key_that_was_found_empty() {
-    for (answer, stale, stands) in [
-        (KeepBucket, DeleteBucket, false),
-        (Keep("a"), Put("a", 0), false),
-        (KeepBucket, Put("a", 0), true),
-    ] {
+    for (answer, stale) in
+        [(KeepBucket, DeleteBucket), (Keep("a"), Put("a", 0)), (KeepBucket, Put("a", 0))]
+    {
         let db = Scratch::sqlite();
         let rig = Rig::start_upgraded(&db).await;
         rig.confirm(&[Hold(1, "ada")]).await;
@@ -232,7 +248,7 @@ async fn nor_an_empty_bucket_that_was_found_to_exist_and_it_fills_no_key_that_wa
         rig.edit(&[stale]).await;
         db.restore();
         rig.rebuild(Consent::default()).await.unwrap();
-        assert_eq!(catalog(&rig).await != confirmed, stands, "{stale:?} after {answer:?}");
+        assert_eq!(catalog(&rig).await, confirmed, "{stale:?} after {answer:?}");
     }
 }
 
@@ -257,8 +273,17 @@ async fn a_hold_is_proved_with_the_edit_that_follows_it() {
 async fn an_unconfirmed_edit_that_one_rebuild_has_kept_outlasts_the_next() {
     let db = Scratch::sqlite();
     let rig = Rig::start(&db).await;
-    let source = Source::Backup { is_stale_first: true };
-    rig.fork_and_rebuild(&[Put("a", 1)], &[Put("a", 2), Put("b", 2)], source).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("b", 2)]).await;
+    db.restore();
+    rig.edit(&[Put("a", 1)]).await;
+    // Only a node that is away has it.
+    let attestation = rig.pages_of(&[Attest], SECRET).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(1)), ("b", Some(2))]).await;
+    attestation.into_iter().for_each(|page| rig.archive.stores[3].add_edits(page).unwrap());
     rig.confirm(&[Tag("b", 1)]).await;
     let confirmed = catalog(&rig).await;
     db.restore();
@@ -267,9 +292,9 @@ async fn an_unconfirmed_edit_that_one_rebuild_has_kept_outlasts_the_next() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_unconfirmed_change_of_a_lock_only_makes_it_stronger_and_leaves_the_tags_alone() {
+async fn an_unconfirmed_change_of_a_lock_goes_like_any_other_edit() {
     let db = Scratch::sqlite();
-    let rig = Rig::start(&db).await;
+    let rig = Rig::start_upgraded(&db).await;
     let retain = |key, until| Retain(key, LockMode::Governance, until);
     rig.edit(&LOCKING).await;
     for source in SOURCES {
@@ -277,9 +302,7 @@ async fn an_unconfirmed_change_of_a_lock_only_makes_it_stronger_and_leaves_the_t
         let live = [Tag("a", 1), Tag("b", 1), LegalHold("b", true)];
         let stale = [LegalHold("a", false), retain("b", 9)];
         let [_, confirmed, rebuilt] = rig.fork_and_rebuild(&live, &stale, source).await;
-        let (old, new) = (day(5).to_string(), day(9).to_string());
-        let longer = confirmed.into_iter().map(|(what, it)| (what, it.replace(&old, &new)));
-        assert_eq!(rebuilt, longer.collect(), "{source:?}");
+        assert_eq!(rebuilt, confirmed, "{source:?}");
     }
 }
 
@@ -340,56 +363,100 @@ pub(super) fn draw(random: &mut StdRng) -> Vec<Edit> {
     edits.into_iter().map(|it| IfAllowed(Box::leak(it.into()))).collect()
 }
 
-async fn every_confirmed_edit_stands(seeds: std::ops::Range<u64>) {
-    let mut checked = 0;
-    for seed in seeds {
-        let (db, mut random) = (Scratch::sqlite(), StdRng::seed_from_u64(seed));
-        let (rig, source) = (Rig::start_upgraded(&db).await, SOURCES[seed as usize % 4]);
-        let [common, live, stale] =
-            [12, 10, 14].map(|count| Vec::from_iter((0..count).flat_map(|_| draw(&mut random))));
-        rig.confirm(&[&LOCKING[..seed as usize % 3], &common].concat()).await;
-        let [at_fork, confirmed, rebuilt] = rig.fork_and_rebuild(&live, &stale, source).await;
-        // The stronger lock always stands.
-        let is_locked = |what: &str| {
-            stale.iter().any(|it| match it {
-                IfAllowed(Retain(key, ..) | LegalHold(key, true)) => {
-                    what.starts_with(&format!("lock of {key}"))
-                }
-                IfAllowed(Turn(Versioning::Locking(_))) => {
-                    what == "versioning"
-                        && source == Source::StaleCopy
-                        && at_fork["buckets"] == confirmed["buckets"]
-                }
-                _ => false,
-            })
-        };
-        // A copy that has removed a delete marker from before the fork has nothing to bring it back from.
-        let compared = |what: &str, value: &str| {
-            let is_old_marker =
-                |line: &str| line.ends_with("None {}") && at_fork[what].contains(line);
-            String::from_iter(
-                value.lines().filter(|it| source != Source::StaleCopy || !is_old_marker(it)),
-            )
-        };
-        for (what, value) in confirmed.iter().filter(|&(what, it)| at_fork.get(what) != Some(it)) {
-            assert!(
-                rebuilt.get(what).is_some_and(|it| compared(what, it) == compared(what, value))
-                    || is_locked(what),
-                "seed {seed}, from {source:?}: {what} was confirmed as {value}, and is {:?}\n\
-                 common: {common:?}\nlive: {live:?}\nstale: {stale:?}",
-                rebuilt.get(what)
-            );
-            checked += 1;
+/// Beside the others: groups, quotas, sign-on, and answers that change nothing.
+fn draw_any(random: &mut StdRng) -> Vec<Edit> {
+    let [editor, group, bucket] = [EDITORS, ["show", "trailer"], ["reels", "cuts"]]
+        .map(|it| it[random.random_range(..2usize)]);
+    let edit = match random.random_range(0..32) {
+        0 => Allow(group, None),
+        1..=3 => Allow(group, Some(bucket)),
+        4 | 5 => Toggle(editor, group),
+        6 => Limit(Some(random.random())),
+        7 => Trust(Some(random.random_range(1..4))),
+        8 => Keep(KEYS[random.random_range(..3usize)]),
+        _ => return draw(random),
+    };
+    vec![IfAllowed(Box::leak(edit.into()))]
+}
+
+/// With the rights and the hidden versions.
+async fn whole_catalog(rig: &Rig<'_>) -> Catalog {
+    let mut all = catalog(rig).await;
+    let access = rig.ask(|txn| async move { Ok(txn.access().clone()) }.boxed()).await;
+    for outcome in access.changes_since(&Default::default()) {
+        match outcome {
+            Outcome::Revoked { .. } => {}
+            Outcome::Granted { token, grant } => {
+                all.insert(
+                    format!("rights {}", grant.name),
+                    format!("{:?}", access.grant_of(token)),
+                );
+            }
+            other => _ = all.insert(format!("{other:?}"), String::new()),
         }
     }
-    assert!(checked > 12, "only {checked} things were edited");
+    let void = access.current_revisions().into_iter().filter(|&it| access.has_revoked(it));
+    all.insert("void revisions".into(), void.count().to_string());
+    all.insert("hidden".into(), random::hidden(rig.db).await);
+    all
+}
+
+/// The whole catalog is that of the copy which served, but that a stale copy may have revoked a token.
+async fn only_the_history_that_served_stands(seed: u64) {
+    let (db, mut random) = (Scratch::sqlite(), StdRng::seed_from_u64(seed));
+    let (rig, source) = (Rig::start_upgraded(&db).await, SOURCES[seed as usize % 4]);
+    let (is_idle, scans) = (seed / 4 % 3 == 1, seed / 12 % 2 == 1 || source == Source::StaleCopy);
+    let [common, live, stale, later] = [12, if is_idle { 0 } else { 10 }, 14, 3]
+        .map(|count| Vec::from_iter((0..count).flat_map(|_| draw_any(&mut random))));
+    let story = format!(
+        "seed {seed}, from {source:?}\ncommon: {common:?}\nlive: {live:?}\nstale: {stale:?}"
+    );
+    let may_differ = |what: &str, is: Option<&String>| {
+        let is_revoked = |it: &Edit| matches!(it, IfAllowed(Revoke(name)) if what.ends_with(name));
+        let is_a_token = what.starts_with("token ") || what.starts_with("rights ");
+        // No snapshot has the fleet, so a rebuild from the stale copy has its settings.
+        let sets_the_grace = stale.iter().any(|it| matches!(it, IfAllowed(LeastGrace(_))));
+        is_a_token && is.is_none() && stale.iter().any(is_revoked)
+            || source == Source::StaleCopy
+                && sets_the_grace
+                && ["least grace", "retention"].contains(&what)
+    };
+    let rebuild_and_compare = async |served: &Catalog, which| {
+        match scans {
+            true => _ = rig.rebuild(Consent::default()).await.unwrap(),
+            false => assert!(rig.catch_up_or_scan().await, "{which} has scanned: {story}"),
+        }
+        let rebuilt = whole_catalog(&rig).await;
+        for what in served.keys().chain(rebuilt.keys()) {
+            let (was, is) = (served.get(what), rebuilt.get(what));
+            assert!(
+                was == is || may_differ(what, is),
+                "{what} was {was:?}, and after {which} is {is:?}: {story}"
+            );
+        }
+    };
+
+    rig.confirm(&[&LOCKING[..seed as usize % 3], &common].concat()).await;
+    let [_, served] = rig.fork(&live, &stale, source, async || whole_catalog(&rig).await).await;
+    db.back_up();
+    rebuild_and_compare(&served, "the first rebuild").await;
+    db.restore();
+    rebuild_and_compare(&served, "its repetition").await;
+    rig.follow().await;
+    rig.confirm(&later).await;
+    rig.edit(&[Attest]).await;
+    let served = whole_catalog(&rig).await;
+    db.restore();
+    rebuild_and_compare(&served, "a second rebuild").await;
 }
 
 /// With `SHARDTIDE_TEST_SEEDS=N` it takes the seeds just below N.
 #[tokio::test(flavor = "multi_thread")]
-async fn after_any_edits_of_both_every_confirmed_one_stands() {
+async fn after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served() {
     let seeds = std::env::var("SHARDTIDE_TEST_SEEDS").map_or(24, |it| it.parse().unwrap());
-    every_confirmed_edit_stands(seeds - 24..seeds).await;
+    for seed in seeds - 24..seeds {
+        only_the_history_that_served_stands(seed).await;
+    }
 }
 
 /// That release attests no plain put, and its rows name neither their commits nor their rebuild.
