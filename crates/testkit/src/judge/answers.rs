@@ -1,7 +1,7 @@
 //! The promises about what one answer may say.
 
 use super::{
-    Promise, Verdict,
+    Promise, Verdict, rivals,
     run::{Call, Run},
     spans::Spans,
 };
@@ -105,20 +105,8 @@ fn is_surely_held(run: &Run, call: &Call) -> bool {
     })
 }
 
-/// Whether it is a completion, and a put of other bytes may have begun after its upload did.
-pub fn may_be_passed(run: &Run, call: &Call) -> bool {
-    let Request::PutName { name, blob, condition: Condition::NotSuperseded(began) } = call.request
-    else {
-        return false;
-    };
-    run.names()[&**name].iter().any(|it| {
-        matches!(it.request, Request::PutName { blob: rival, .. } if rival != blob)
-            && (it.is_unclear() || it.outcome() == Outcome::Done && it.attempt.ended > *began)
-    })
-}
-
 /// Whether this request can ever end so. `models` says whether it could at that moment.
-fn is_deserved(run: &Run, call: &Call) -> bool {
+fn is_deserved<'a>(run: &Run<'a>, call: &Call<'a>) -> bool {
     use {Outcome::*, Request::*};
     match (call.outcome(), call.request) {
         (Unavailable, _) => true,
@@ -138,23 +126,8 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
             run.recoveries().any(|(_, at)| (call.attempt.began..=call.attempt.ended).contains(&at))
         }
         (NotFound | Unmet, PutName { .. }) => true,
-        (Invalid, PutName { condition: Condition::NotSuperseded(_), .. }) => {
-            may_be_passed(run, call)
-        }
-        // A slow put can't go before a later one that had a condition, or that followed a pause.
-        (Invalid, PutName { name, blob, condition: Condition::Anything }) => {
-            let Attempt { began, ended, .. } = *call.attempt;
-            let is_rival = |it: &Call| {
-                let is_plain = matches!(
-                    it.request,
-                    PutName { condition: Condition::Anything | Condition::NotSuperseded(_), .. }
-                );
-                matches!(it.request, PutName { blob: rival, .. } if rival != blob)
-                    && (!is_plain || !run.faults_of(&it.attempt.gateway).is_empty())
-                    && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > began)
-                    && it.attempt.began < ended
-            };
-            ended - began > 1.0 && run.names()[&**name].iter().any(is_rival)
+        (Invalid, PutName { condition: Condition::Anything | Condition::NotSuperseded(_), .. }) => {
+            rivals::may_be_refused(run, call)
         }
         (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
         (NotFound | Gone, request) => is_lookup(request),

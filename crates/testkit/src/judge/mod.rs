@@ -6,6 +6,7 @@ mod ending;
 mod fleet;
 mod linear;
 mod models;
+mod rivals;
 mod run;
 mod spans;
 mod stalls;

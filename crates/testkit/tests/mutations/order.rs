@@ -87,6 +87,35 @@ fn a_slow_put_is_refused_only_while_its_name_has_what_a_conditional_one_wrote() 
 }
 
 #[test]
+fn only_a_plain_put_that_shows_during_its_upload_excuses_a_completion_that_never_does() {
+    let (x, completed) =
+        (|| (0, 1, wrote("x")), || (4, 5, wrote_if("y", Condition::NotSuperseded(2.0), Done)));
+    let swapped = wrote_if("z", Condition::Blob(blob("x")), Done);
+    let histories = vec![
+        vec![x(), completed(), (6, 7, saw("x")), (8, 9, wrote("z"))],
+        vec![x(), (3, 4, maybe(wrote("z"))), completed(), (6, 7, saw("x"))],
+        vec![x(), (3, 3, swapped), completed(), (6, 7, saw("z"))],
+    ];
+    each_breaks(&[NamesAreLinearizable], histories);
+}
+
+#[test]
+fn a_fault_of_its_rivals_gateway_excuses_a_slow_puts_refusal_only_if_it_was_recent() {
+    let rows = || vec![(43, 44, wrote("x")), (42, 47, wrote_if("y", Condition::Anything, Invalid))];
+    for (at, is_excused) in [(10.0, false), (40.0, true), (60.0, false)] {
+        let fault = fault("g", Role::Gateway, Kind::Freeze, at, at + 1.0);
+        assert_eq!(!broken_by_rows(rows(), &fault).contains(&OnlyRetryableErrors), is_excused);
+    }
+}
+
+#[test]
+fn a_slow_put_with_no_rival_brings_its_blob_back_only_with_its_name() {
+    let was_gone = [(0, 1, held()), (1, 1, released()), (3, 3, gone())];
+    let unnamed = [(4, 7, wrote("x")), (5, 6, kept_by(&[]))];
+    each_breaks(&[OnlyUnkeptBlobsGo], vec![[&was_gone[..], &unnamed].concat()]);
+}
+
+#[test]
 fn lost_stale_invented_and_undeleted_names() {
     let x = || (0, 1, wrote("x"));
     let histories = vec![

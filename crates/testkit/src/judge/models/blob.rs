@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Call, Model, Step, step};
+use super::{Call, Model, Run, Step, rivals, step};
 use crate::history::{Body, Moment, Outcome, Request};
 
 pub struct BlobModel {
@@ -72,8 +72,9 @@ pub enum Action {
     },
 }
 
-pub fn steps(id: &str, call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
+pub fn steps<'a>(run: &Run<'a>, id: &str, call: Call<'a>) -> Vec<Step<Action>> {
     use Request::*;
+    let may_be_passed = rivals::may_be_passed(run, &call);
     let (began, ended) = (call.attempt.began, call.attempt.ended);
     let (done, sent) = (call.outcome() == Outcome::Done, micros(began));
     let took_effect = done || call.is_unclear();
@@ -92,7 +93,7 @@ pub fn steps(id: &str, call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
         (PutName { name, .. }, ..) if took_effect && may_be_passed => {
             Action::SaveOrPass(name.clone())
         }
-        (PutName { name, .. }, ..) if done && ended - began > 1.0 => {
+        (PutName { name, .. }, ..) if done && rivals::may_be_made_earlier(run, &call) => {
             return vec![
                 step(call, Action::Save(name.clone())),
                 step(call, Action::MaySaveUnnamed),

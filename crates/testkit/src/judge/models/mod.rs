@@ -13,8 +13,8 @@ use std::{
 use self::{blob::BlobModel, parts::PartsModel, register::Register};
 use super::{
     Promise, Verdict,
-    answers::may_be_passed,
     linear::{self, Model, Step},
+    rivals,
     run::{Call, Run},
 };
 use crate::history::{Conditions, Manner, Moment, Outcome, Request};
@@ -29,7 +29,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         }
     }
     let mut search = Search { run, verdict };
-    let of_register = |call| register::steps(call, may_be_passed(run, &call));
+    let of_register = |call| register::steps(run, call);
     for calls in run.names().values() {
         for life in lives_of_a_name(run, calls) {
             let promise = Promise::NamesAreLinearizable;
@@ -52,7 +52,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         if run.life(id).released.is_finite() {
             let model = BlobModel { grace: run.setup.grace };
             let calls = with_rivals_for_its_names(run, id, calls);
-            let steps = |call| blob::steps(id, call, may_be_passed(run, &call));
+            let steps = |call| blob::steps(run, id, call);
             search.run(Promise::OnlyUnkeptBlobsGo, &model, Default::default(), &calls, steps);
         }
     }

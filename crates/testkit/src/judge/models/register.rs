@@ -1,6 +1,8 @@
 //! An S3 name or a setting: one value, which is read, written, or written on a condition.
 
-use super::{Call, Model, Step, step};
+use std::collections::BTreeSet;
+
+use super::{Call, Model, Run, Step, rivals, step};
 use crate::history::{Body, Condition, Outcome, Request};
 
 /// A content ID or a setting's value. `None` is a name that stands for nothing.
@@ -13,17 +15,16 @@ pub enum Action {
         value: Value,
         only_over: Option<Value>,
     },
-    /// It writes this value, or leaves another that the name has.
-    WriteOrPass(String),
+    /// It writes this value, or leaves one of these that the name has.
+    WriteOrPass(String, BTreeSet<String>),
     Saw(Value),
     SawOtherThan(Value),
-    /// The name had a value, and not this one.
-    SawRivalOf(String),
+    SawOneOf(BTreeSet<String>),
     /// An answer that no value explains, such as a name that is listed twice.
     Absurd,
 }
 
-pub fn steps(call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
+pub fn steps<'a>(run: &Run<'a>, call: Call<'a>) -> Vec<Step<Action>> {
     let took_effect = call.outcome() == Outcome::Done || call.is_unclear();
     let write = |value: Option<&String>| Action::Write { value: value.cloned(), only_over: None };
     let action = match (call.request, call.outcome(), &call.attempt.answer.body) {
@@ -34,12 +35,12 @@ pub fn steps(call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
                 Condition::Blob(blob) => Some(Some(blob.id.clone())),
             };
             match outcome {
-                _ if took_effect && may_be_passed => Action::WriteOrPass(blob.id.clone()),
+                _ if took_effect && rivals::may_be_passed(run, &call) => Action::WriteOrPass(blob.id.clone(), rivals::values(run, &call)),
                 _ if took_effect => Action::Write { value: Some(blob.id.clone()), only_over },
                 Outcome::Unmet | Outcome::NotFound => {
                     only_over.map_or(Action::Absurd, Action::SawOtherThan)
                 }
-                Outcome::Invalid if only_over.is_none() => Action::SawRivalOf(blob.id.clone()),
+                Outcome::Invalid if only_over.is_none() => Action::SawOneOf(rivals::values(run, &call)),
                 _ => return vec![],
             }
         }
@@ -67,14 +68,14 @@ impl Model for Register {
             Action::Write { value, only_over } if only_over.as_ref().is_none_or(is) => {
                 vec![Some(value.clone())]
             }
-            Action::WriteOrPass(id) => {
-                let passed = self.apply(state, &Action::SawRivalOf(id.clone()));
+            Action::WriteOrPass(id, rivals) => {
+                let passed = self.apply(state, &Action::SawOneOf(rivals.clone()));
                 [vec![Some(Some(id.clone()))], passed].concat()
             }
             Action::Saw(value) if is(value) => vec![Some(value.clone())],
             Action::SawOtherThan(value) if !is(value) => vec![state.clone()],
-            Action::SawRivalOf(id)
-                if state.as_ref().is_none_or(|it| it.iter().any(|it| it != id)) =>
+            Action::SawOneOf(ids)
+                if state.as_ref().is_none_or(|it| it.iter().any(|it| ids.contains(it))) =>
             {
                 vec![state.clone()]
             }
@@ -83,6 +84,6 @@ impl Model for Register {
     }
 
     fn only_reads(&self, action: &Action) -> bool {
-        !matches!(action, Action::Write { .. } | Action::WriteOrPass(_))
+        !matches!(action, Action::Write { .. } | Action::WriteOrPass(..))
     }
 }
