@@ -11,10 +11,10 @@ use std::{
 };
 
 use protocol::{
-    Cause, CommitNumber, IdempotencyKey,
+    Cause, ClusterVersion, CommitNumber, IdempotencyKey,
     catalog::{
-        Came, CatalogError, Edit, EditClass, GetBucket, Idempotent, Order, Requester, Signed,
-        Stamp, StartPut,
+        Came, CatalogError, DoubtId, Edit, EditClass, GetBucket, Idempotent, Name, Order,
+        Requester, Signed, Stamp, StartPut, StartTry, StartedTry,
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -68,6 +68,15 @@ impl ConflictRetries {
         let again = matches!(outcome, Err(Error::Denied(CatalogError::Overtaken))) && !self.is_last;
         self.nth += usize::from(again);
         again
+    }
+
+    /// An old signature that is refused every time waits, so that its client's retry has another date.
+    async fn delay_last_try(&self) {
+        let is_old =
+            of_origin(|origin| origin.signed).is_some_and(|it| it.lag() > Signed::LATE_AFTER);
+        if is_old && self.nth + 1 == LEEWAYS_MS.len() {
+            tokio::time::sleep(Signed::REFUSAL_TAKES).await;
+        }
     }
 
     /// Whether to wait for the nodes' dates. Most edits needn't, since nothing has touched their
@@ -142,13 +151,24 @@ pub struct RequestStart {
     pub began_in: CommitNumber,
     /// See [`Came::by`].
     pub came_by: Option<Duration>,
+    /// Whether these are of an earlier try.
+    pub is_inherited: bool,
 }
 
 impl RequestStart {
     /// For the current request, if it goes on with an upload that its client had begun by then.
-    pub fn move_back(&mut self, began_in: CommitNumber, at: Option<IdempotencyKey>) {
-        (self.began_in, self.came_by) = (self.began_in.min(began_in), at.map(|it| it.issued()));
-        set_came_by(self.came_by);
+    pub fn move_back(&mut self, began_in: CommitNumber, at: Option<Duration>) {
+        let has_lasted =
+            self.came_by.zip(at).is_none_or(|(now, then)| now > then + Order::SLOW_AFTER);
+        of_origin(|origin| Some(origin.was_slow.fetch_or(has_lasted, Relaxed)));
+        (self.began_in, self.came_by, self.is_inherited) = (self.began_in.min(began_in), at, true);
+        set_came_by(at);
+    }
+
+    /// For bytes that may be of any age, so that no upload goes before them.
+    pub fn forget_time(&mut self) {
+        self.came_by = None;
+        set_came_by(None);
     }
 }
 
@@ -220,26 +240,71 @@ impl Client {
 
     /// To be asked before the current request's body is read. It takes a transaction, since the
     /// coordinator may not have seen what another has just committed. It fails if there is no such bucket.
-    pub async fn start_of_put(&self, bucket: &str) -> Result<RequestStart> {
-        let call = StartPut { bucket: bucket.into() };
+    pub async fn start_of_put(&self, name: &Name, size: Option<u64>) -> Result<RequestStart> {
+        let try_with_id = self.try_with_id(name, size);
         let start = || async {
             let asked = Instant::now();
-            let (stamp, has_bucket) = self.call(&call).await?;
-            Ok((self.take_in(stamp, asked).await.stamp, has_bucket))
+            let started = match &try_with_id {
+                Some(call) => self.call(call).await?,
+                None => {
+                    let (stamp, has_bucket) =
+                        self.call(&StartPut { bucket: name.bucket.clone() }).await?;
+                    StartedTry { stamp, has_bucket, first: None }
+                }
+            };
+            Ok(StartedTry { stamp: self.take_in(started.stamp, asked).await.stamp, ..started })
         };
-        let (stamp, has_bucket) = with_retries(start).await?;
+        let StartedTry { stamp, has_bucket, first } = with_retries(start).await?;
         if !has_bucket {
-            self.call_vouched_with_retries(&GetBucket(bucket.into())).await??;
+            self.call_vouched_with_retries(&GetBucket(name.bucket.clone())).await??;
         }
         let (exact, bound) = (stamp.key.issued(), of_origin(|origin| *origin.came_by.lock()));
         let came_by =
             Some(bound.map_or(exact, |it| it.min(exact))).filter(|_| !self.may_have_waited());
         set_came_by(came_by);
-        Ok(RequestStart {
-            date: self.date_of_beginning(),
-            began_in: stamp.commit_number.next(),
-            came_by,
+        let (date, began_in) = (self.date_of_beginning(), stamp.commit_number.next());
+        let mut start = RequestStart { date, began_in, came_by, is_inherited: false };
+        if let Some(first) = first {
+            start.date -= came_by.unwrap_or_default().saturating_sub(first.came_by);
+            start.move_back(first.began_in, Some(first.came_by));
+        }
+        Ok(start)
+    }
+
+    /// Where the current request's call began, if this is the retry of a copy. Otherwise zero.
+    pub async fn start_of_copy(&self, name: &Name) -> Result<CommitNumber> {
+        if self.try_with_id(name, None).is_none() {
+            return Ok(CommitNumber(0));
+        }
+        match self.start_of_put(name, None).await {
+            Ok(start) if start.is_inherited => Ok(start.began_in),
+            // Its commit says so too, and notes that refusal.
+            Ok(_) | Err(Error::Denied(_)) => Ok(CommitNumber(0)),
+            Err(why) => Err(why),
+        }
+    }
+
+    /// A command's tries are not signed, and say themselves when the first began.
+    fn try_with_id(&self, name: &Name, size: Option<u64>) -> Option<StartTry> {
+        let (attempt, signed) = of_origin(|origin| origin.attempt.zip(origin.signed))?;
+        let (name, token, signed) = (name.clone(), requester().token, Some(signed.date));
+        self.has_version(ClusterVersion::V14).ok()?.then_some(StartTry {
+            name,
+            size,
+            token,
+            attempt,
+            signed,
         })
+    }
+
+    /// For a request whose client may give one ID to several calls. Only a retry could be taken for another's.
+    pub async fn doubt_id(&self) -> Result<()> {
+        match of_origin(|origin| origin.attempt.filter(|it| it.number > 1)) {
+            Some(attempt) if self.has_version(ClusterVersion::V14)? => {
+                self.call_with_retries(&DoubtId { token: requester().token, attempt }).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
@@ -248,6 +313,7 @@ impl Client {
         retries: &mut ConflictRetries,
         edit: E,
     ) -> Result<Idempotent<E>> {
+        retries.delay_last_try().await;
         self.confirm_expiry().await?;
         let ask = || with_retries(|| self.stamp(Lane::Keys, false));
         let heard = if retries.needs_check(&self.clock, &edit) {

@@ -42,6 +42,7 @@ impl Batches {
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     let routes = routes.call(Coordinator::start_put).call(Coordinator::cors_rules);
+    let routes = routes.call(Coordinator::start_try).call(Coordinator::doubt_id);
     let routes = Vouchable(routes.call(Coordinator::stamp).call(Coordinator::completed))
         .call(Coordinator::commit_blob)
         .call(Coordinator::edit::<DropHolds>)

@@ -1,19 +1,23 @@
 //! The notes by which an edit is found to have been overtaken, and those that it leaves for others
 //! (rule 9).
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    net::IpAddr,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
-use ledger::{Result, Txn};
+use ledger::{Prefetch, Result, Txn};
 use protocol::{
     ContentId, RequestId, RpcError, TokenHash,
     catalog::{
-        CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Placement,
-        Requester, Signed, Stamp, Subject, Subjects,
+        CatalogError, CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note,
+        Order, Placement, Requester, Signed, Stamp, Subject, Subjects,
     },
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    old_signatures::{self, LastEdit, SignedRequest},
     right_of_way,
     tries::{Alike, LATE_AFTER, Left, Try},
 };
@@ -39,6 +43,9 @@ pub(crate) struct Edited {
     /// That of the last put, copy or deletion that had no condition.
     #[serde(default)]
     overwritten: Option<Duration>,
+    /// That of the last edit's client.
+    #[serde(default)]
+    address: Option<IpAddr>,
 }
 
 impl Edited {
@@ -50,6 +57,12 @@ impl Edited {
         Edited { seconds, serial, signed, token, ..Edited::default() }
     }
 
+    /// Whether the last edit may have come from the machine that this request has.
+    fn may_be_by(&self, requester: Requester) -> bool {
+        let addresses = self.address.zip(address_of(requester));
+        self.token == requester.token && addresses.is_none_or(|(its, ours)| its == ours)
+    }
+
     /// For a subject whose last note has not been read.
     pub fn barrier(txn: &Txn) -> Edited {
         Edited { steady_since: Some(txn.now()), ..Edited::after(None, None, None) }
@@ -59,6 +72,10 @@ impl Edited {
     pub fn passable() -> Edited {
         Edited { steady_since: Some(Duration::ZERO), ..Edited::default() }
     }
+}
+
+fn address_of(requester: Requester) -> Option<IpAddr> {
+    requester.request?.address
 }
 
 /// See [`Note::of_written_by`].
@@ -89,6 +106,8 @@ pub enum Standing {
     /// It may be a late try, but would give these subjects the values that they have.
     Excused(Vec<Note>),
     Overtaken,
+    /// For good, since its client's retry would be taken for a new write.
+    Refused(CatalogError),
 }
 
 /// By default it reads and leaves none.
@@ -197,7 +216,19 @@ impl EditNotes {
         notes.extend(self.signed().map(|_| Note::of_rebuild()));
         notes.extend(self.refused_try().map(|it| it.0));
         notes.extend(self.unsigned_write().map(|it| it.0));
+        notes.extend(self.note_of_old_signature());
         notes
+    }
+
+    pub fn bucket_to_read(&self) -> Option<Prefetch> {
+        self.write.as_ref().map(|(name, _)| Prefetch::deleted_bucket(&name.bucket))
+    }
+
+    /// If its signature is old, or it may be the retry of a request whose signature was.
+    fn note_of_old_signature(&self) -> Option<Note> {
+        let is_of_use =
+            self.signed()?.lag() > LATE_AFTER || self.try_number().is_some_and(|it| it != 1);
+        is_of_use.then(|| Note::of_old_signature(self.requester.token, &self.alike))
     }
 
     pub fn order(&self) -> Option<Order> {
@@ -252,15 +283,28 @@ impl EditNotes {
         }
     }
 
-    /// An upload that a later one has passed undoes nothing, however late it is. After a 503 its client would
-    /// send the old bytes again, as the latest upload of all.
     pub async fn standing(&self, txn: &mut Txn) -> Result<Standing> {
         if self.follows_its_refusal(txn).await? {
             return Ok(Standing::Overtaken);
         }
-        if self.place != Placement::Last && !self.order().is_some_and(|it| it.is_since_given) {
-            return Ok(Standing::New);
+        if let Some(standing) = self.after_deletion_of_bucket(txn).await? {
+            return Ok(standing);
         }
+        // After a 503 the client of a passed upload would send the old bytes again, as the latest of all.
+        if self.place != Placement::Last && !self.order().is_some_and(|it| it.is_since_given) {
+            return Ok(match self.began_after_its_retry(txn).await? {
+                true => Standing::Refused(CatalogError::Superseded),
+                false => Standing::New,
+            });
+        }
+        let standing = self.standing_by_edits(txn).await?;
+        // One that is refused anyway is noted too, so that a slow clock needs only one retry.
+        let excused = if let Standing::Excused(it) = &standing { &it[..] } else { &[] };
+        Ok(if self.may_be_held_up(txn, excused).await? { Standing::Overtaken } else { standing })
+    }
+
+    /// By the edits since it came to its gateway, and by the requests that are like it.
+    async fn standing_by_edits(&self, txn: &mut Txn) -> Result<Standing> {
         if self.is_overtaken(txn).await? {
             return Ok(Standing::Overtaken);
         }
@@ -282,6 +326,80 @@ impl EditNotes {
         }
         let is_sent_again = is_signed_alike && signed.age > LATE_AFTER;
         Ok(if excused.is_empty() { Standing::New } else { self.excuse(is_sent_again, excused) })
+    }
+
+    /// A write was meant for the bucket that had the name when it came, and not for one that was made since.
+    async fn after_deletion_of_bucket(&self, txn: &mut Txn) -> Result<Option<Standing>> {
+        let Some(((name, _), order)) = self.write.as_ref().zip(self.order()) else {
+            return Ok(None);
+        };
+        let deleted = txn.last_deletion_of_bucket(&name.bucket).await?;
+        // A rebuild may have set the ledger's clock back.
+        let Some(deleted) = deleted.filter(|&it| it <= txn.now()) else { return Ok(None) };
+        Ok(if order.came.is_some_and(|it| deleted > it.by + Stamp::STALL) {
+            Some(Standing::Refused(CatalogError::NoSuchBucket))
+        } else {
+            let is_remade = deleted > order.since.issued() && txn.has_bucket(&name.bucket).await?;
+            is_remade.then_some(Standing::Overtaken)
+        })
+    }
+
+    /// Whether it was a late try already at its first byte. It must not go between its retry's successors.
+    async fn began_after_its_retry(&self, txn: &mut Txn) -> Result<bool> {
+        let Some(signed) = self.signed().filter(|_| !self.may_take_hours) else { return Ok(false) };
+        let came = self.issued.saturating_sub(signed.taken);
+        let this = Alike {
+            old_signature: None,
+            ..self.as_alike(Signed { taken: Duration::ZERO, ..signed }, came)
+        };
+        for Likeness { note, .. } in &self.alike {
+            if txn
+                .noted::<Alike>(*note)
+                .await?
+                .is_some_and(|it| it.came[0] < came && it.may_have_retried(this))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Asks [`old_signatures`]. A write's condition protects a later value by itself, and so does the place of an
+    /// upload in parts.
+    async fn may_be_held_up(&self, txn: &mut Txn, excused: &[Note]) -> Result<bool> {
+        let Some(signed) = self.signed() else { return Ok(false) };
+        let names_a_value =
+            |it: &(Name, Expect)| !matches!(it.1, Expect::Anything | Expect::Something);
+        let is_open = self.prospect == Prospect::Open
+            && !self.write.as_ref().is_some_and(names_a_value)
+            && !self.may_take_hours;
+        let things = self.alike.iter().map(|it| it.thing).filter(|it| !excused.contains(it));
+        let things = Vec::from_iter(things);
+        let Some(note) = self.note_of_old_signature().filter(|_| is_open && !things.is_empty())
+        else {
+            return Ok(false);
+        };
+        let this = SignedRequest {
+            signed: signed.date,
+            lag: signed.lag(),
+            came: txn.now().saturating_sub(signed.taken),
+            decided: txn.now(),
+            call: self.order().and_then(|it| Some(it.attempt?.call)),
+        };
+        let mut edits = vec![];
+        for thing in things.into_iter().filter(|_| this.is_old()) {
+            if let Some((last, at)) =
+                txn.noted::<Edited>(thing).await?.zip(txn.noted_at(thing).await?)
+            {
+                let signed_by_own = last.signed.filter(|_| last.may_be_by(self.requester));
+                edits.push(LastEdit { at, signed_by_own });
+            }
+        }
+        let verdict = this.judge(&edits, txn.noted(note).await?);
+        if verdict == old_signatures::Verdict::RefuseAndNote {
+            txn.note(note, &this);
+        }
+        Ok(verdict != old_signatures::Verdict::Pass)
     }
 
     pub fn excuse_all(&self) -> Standing {
@@ -424,8 +542,8 @@ impl EditNotes {
         }
         // A slow clock's signatures are all old, and are the same within a second. Then so are
         // the dates of what comes between them.
-        let ours = (Some(signed.date), self.requester.token);
-        if !has_edit_by_another(txn, subjects, ours, last.came[1]).await? {
+        let is_ours = |it: Edited| it.signed == Some(signed.date) && it.may_be_by(self.requester);
+        if !has_edit_by_another(txn, subjects, is_ours, last.came[1]).await? {
             this.old_signature = None;
         }
         Ok(last.may_have_retried(this).then_some(last))
@@ -534,7 +652,9 @@ impl EditNotes {
                 false => last.as_ref().and_then(|it| it.overwritten),
             };
             let edited = Edited::after(last, self.signed().map(|it| it.date), self.requester.token);
-            let edited = Edited { steady_since, request, by_others, overwritten, ..edited };
+            let address = address_of(self.requester);
+            let edited =
+                Edited { steady_since, request, by_others, overwritten, address, ..edited };
             txn.note(note, &edited);
         }
         Ok(())
@@ -582,13 +702,12 @@ async fn was_any_noted_after(txn: &mut Txn, subjects: &[Note], time: Duration) -
 async fn has_edit_by_another(
     txn: &mut Txn,
     subjects: &[Note],
-    ours: (Option<SystemTime>, Option<TokenHash>),
+    is_ours: impl Fn(Edited) -> bool,
     since: Duration,
 ) -> Result<bool> {
     let since = since.saturating_sub(Duration::from_millis(1));
     for &note in subjects {
-        let is_another =
-            txn.noted::<Edited>(note).await?.is_some_and(|it| (it.signed, it.token) != ours);
+        let is_another = txn.noted::<Edited>(note).await?.is_some_and(|it| !is_ours(it));
         if is_another && txn.was_noted_after(note, since).await? {
             return Ok(true);
         }

@@ -555,12 +555,29 @@ impl Decide for DeleteObjects {
                 continue;
             }
             answers.push(answer(match version {
-                Some(it) => txn.delete_version(&name, it, &expect, self.bypass_governance).await,
+                Some(it) => delete_version(txn, &name, it, &expect, self.bypass_governance).await,
                 None => delete_key(txn, &name, &expect).await,
             })?);
         }
         Ok(answers)
     }
+}
+
+/// To remove the newest delete marker is how S3 undeletes. No upload that began earlier may undo that.
+async fn delete_version(
+    txn: &mut Txn,
+    name: &Name,
+    version: VersionName,
+    expect: &Expect,
+    bypass_governance: bool,
+) -> Result<Deletion> {
+    let was_deleted = txn.object(name).await?.is_none();
+    let deletion = txn.delete_version(name, version, expect, bypass_governance).await?;
+    if was_deleted && deletion.marker.is_some() {
+        let now = txn.changes();
+        txn.count_as_sent_in(name, now).await?;
+    }
+    Ok(deletion)
 }
 
 async fn delete_key(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Deletion> {

@@ -95,17 +95,34 @@ impl Guard {
     pub fn prefetches(&self) -> Vec<Prefetch> {
         let notes = self.notes.to_read().into_iter().chain(self.call.map(|(note, _)| note));
         let call = self.retried_call().map(Prefetch::call);
-        notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).chain(call).collect()
+        let others = [Some(Prefetch::answer_to(self.key)), call, self.notes.bucket_to_read()];
+        notes.map(Prefetch::note).chain(others.into_iter().flatten()).collect()
     }
 
-    /// That of a signed try with a number. A command's tries need none, since they give `Shardtide-Since`.
+    /// That of a signed try. A command's tries need none, since they give `Shardtide-Since`.
     fn sdks_call(&self) -> Option<(CallId, u32)> {
-        let (note, this) = self.call.filter(|(_, it)| it.signed.is_some() && it.number > 0)?;
+        let (note, this) = self.call.filter(|(_, it)| it.signed.is_some())?;
         Some((note.into(), this.number))
     }
 
+    /// Any try that has no number may be a retry.
     fn retried_call(&self) -> Option<CallId> {
-        self.sdks_call().filter(|&(_, number)| number > 1).map(|(id, _)| id)
+        self.sdks_call().filter(|&(_, number)| number != 1).map(|(id, _)| id)
+    }
+
+    /// An ID that forked processes share doesn't show that a retry's call is the one that succeeded.
+    async fn verdict<T>(&self, txn: &mut Txn, tries: &mut Tries<T>, this: Try) -> Result<Verdict> {
+        let left = self.notes.left(txn).await?;
+        let verdict = tries.judge(this, left);
+        let Some((attempt, _)) = Try::of(self.requester) else { return Ok(verdict) };
+        let reused = Note::of_reused_id(attempt, self.requester.token);
+        if this.is_of_later_call(tries.latest) {
+            txn.note(reused, &());
+        }
+        let is_in_doubt = verdict == Verdict::Repeat
+            && tries.may_mislead(this, left)
+            && txn.noted_at(reused).await?.is_some();
+        Ok(if is_in_doubt { Verdict::Refuse } else { verdict })
     }
 
     /// A retry whose call's outcome is forgotten is only answered, and only if that answer is still true.
@@ -177,7 +194,7 @@ impl Guard {
             && let Some(mut tries) = txn.noted::<Tries<T>>(note).await?
         {
             tries.was_refused &= self.notes.prospect == Prospect::Open;
-            let verdict = tries.judge(this, self.notes.left(txn).await?);
+            let verdict = self.verdict(txn, &mut tries, this).await?;
             match (verdict, tries.outcome) {
                 (Verdict::Decide, _) => {}
                 (Verdict::Repeat | Verdict::Confirm, Outcome::Succeeded(earlier, left)) => {
@@ -208,6 +225,7 @@ impl Guard {
         let outcome = match standing {
             Standing::Earlier => decide(txn, Task::MakeEarlier).await,
             Standing::Overtaken => Err(CatalogError::Overtaken.into()),
+            Standing::Refused(why) => Err(why.into()),
             Standing::Excused(subjects) => decide(txn, Task::AnswerLate(subjects)).await,
             Standing::New => decide(txn, Task::Decide).await,
         };

@@ -19,7 +19,7 @@ pub async fn survey(
         None => None,
     };
     let ending = ending(txn, commit.id, naming, parts.as_ref(), notes.order()).await?;
-    notes.place = place(txn, name, ending).await?;
+    notes.place = place_over_current(txn, name, ending).await?;
     notes.overwrites.push(Note::of_name(&name.bucket, &name.key));
     // An upload must not go before one that began earlier.
     let has_no_rival = ending.is_none() || txn.object(name).await?.is_none();
@@ -27,18 +27,22 @@ pub async fn survey(
     Ok(())
 }
 
-/// `None` for a copy, whose bytes may be of any age.
+/// `None` if it has no beginning but its commit, as a copy's first try.
 pub async fn ending(
     txn: &mut Txn,
     blob: ContentId,
-    Naming { object, expect, .. }: &Naming,
+    Naming { object, expect, attributes, original, .. }: &Naming,
     parts: Option<&Multipart>,
     order: Option<Order>,
 ) -> Result<Option<Ending>> {
     let (began_in, date) = (object.began_in, object.modified);
     let has_condition = !matches!(expect, Expect::Anything);
     let came_by = order.and_then(|it| it.came).map(|it| it.by);
-    let mut must_be_last = order.is_some_and(|it| it.must_be_last);
+    // rclone gives every object its file's date, whatever it calls itself.
+    let may_be_rclone =
+        order.is_some_and(|it| it.signed.is_some()) && attributes.metadata.contains_key("mtime");
+    let mut must_be_last =
+        order.is_some_and(|it| it.must_be_last) || may_be_rclone || original.is_some();
     if let Some(upload) = parts {
         must_be_last |= txn.noted_at(Note::of_resumed(upload.id)).await?.is_some();
     }
@@ -55,34 +59,62 @@ pub async fn ending(
         }
         None if began_in.0 == 0 || txn.fleet().version < ClusterVersion::V13 => None,
         None => Some(Ending {
-            is_long: !has_condition && order.is_some_and(|it| it.was_slow),
+            // Any other condition shows that its client means to replace this very value.
+            is_long: matches!(expect, Expect::Anything | Expect::Something)
+                && order.is_some_and(|it| it.was_slow),
             ..ending
         }),
     })
 }
 
-pub async fn place(txn: &mut Txn, name: &Name, ending: Option<Ending>) -> Result<Placement> {
+/// It doesn't look under the key's value, so it may be `Before` too late a version.
+async fn place_over_current(
+    txn: &mut Txn,
+    name: &Name,
+    ending: Option<Ending>,
+) -> Result<Placement> {
     let both = txn.object(name).await?.zip(ending);
-    Ok(both.map_or(Placement::Last, |((current, _), ending)| current.place_for(ending)))
+    Ok(both.map_or(Placement::Last, |((current, _), ending)| ending.place(&current, &[])))
+}
+
+pub async fn place(txn: &mut Txn, name: &Name, ending: Option<Ending>) -> Result<Placement> {
+    let place = place_over_current(txn, name, ending).await?;
+    if let Placement::Before(_) = place
+        && txn.versioning(&name.bucket).await?.is_enabled()
+        && let Some(((current, _), ending)) = txn.object(name).await?.zip(ending)
+    {
+        return Ok(ending.place(&current, &txn.noncurrent_objects(name).await?));
+    }
+    Ok(place)
 }
 
 /// Gives an object that is to be its key's value all that the ledger fills in.
 pub async fn next_version(
     txn: &mut Txn,
-    Naming { name, object, .. }: &Naming,
+    Naming { name, object, copy_of, original, .. }: &Naming,
     blob: ContentId,
     ending: Option<Ending>,
     is_s3s_upload: bool,
 ) -> Result<Object> {
     let current = txn.object(name).await?.map(|(it, _)| it);
-    // The same bytes are no older for being copied onto themselves, or sent again.
+    // The same bytes are no older for being sent again.
     let same = current.as_ref().filter(|it| it.blob == blob).map(Object::began);
     let is_kept = txn.fleet().version >= ClusterVersion::V13;
-    let began = Began::new(object.began_in, ending.and_then(|it| it.came_by).filter(|_| is_kept));
+    let is_onto_itself =
+        copy_of.as_ref() == Some(name) && original.is_some_and(|it| it.asked.is_none());
+    let began = match (same, ending) {
+        // A change of metadata refuses no upload.
+        (Some(same), _) if is_onto_itself => same,
+        (_, Some(it)) => Began::new(it.began_in, it.came_by.filter(|_| is_kept)),
+        // Its source may be deleted next, as in a move. Then the key has the only name of these bytes.
+        (_, None) => Began::new(txn.changes(), Some(txn.now()).filter(|_| is_kept)),
+    };
     let new = txn.next_version(name, Object { blob, ..object.clone() }).await?;
     let new = new.with_began(same.map_or(began, |it| it.max(began)));
     // A put that may have lain in a paused gateway has only the latest that its beginning can be.
-    let is_sure = |it: &Ending| object.began_in.0 > 0 && (is_s3s_upload || it.came_by.is_some());
+    // And a copy's bytes may be of any age, so no upload goes before it.
+    let is_sent = object.began_in.0 > 0 && original.is_none();
+    let is_sure = |it: &Ending| is_sent && (is_s3s_upload || it.came_by.is_some());
     let own = ending.filter(|it| !it.has_condition && is_sure(it)).map(|it| Overwrite {
         began_in: it.began_in,
         came_by: it.came_by.unwrap_or_default(),

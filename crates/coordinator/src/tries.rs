@@ -12,12 +12,11 @@ use std::time::{Duration, SystemTime};
 
 use protocol::{
     RequestId,
-    catalog::{Attempt, Requester},
+    catalog::{Attempt, Requester, Signed},
 };
 use serde::{Deserialize, Serialize};
 
-/// A signature's date is in whole seconds, and requests that are sent together may pass each other.
-pub const LATE_AFTER: Duration = Duration::from_secs(2);
+pub const LATE_AFTER: Duration = Signed::LATE_AFTER;
 
 /// A hash of all that a request leaves: its subjects' notes, and the value that it gives them. One
 /// that has a condition may leave anything, and has none.
@@ -79,7 +78,7 @@ impl Alike {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Try {
     /// Zero if its client doesn't count.
     pub number: u32,
@@ -168,6 +167,12 @@ impl<T> Tries<T> {
             Outcome::Succeeded(..) if may_be_first => Verdict::Dispute,
             _ => Verdict::Refuse,
         }
+    }
+
+    /// Whether a [`Verdict::Repeat`] would be a lie, were this the retry of another call with the same ID.
+    pub fn may_mislead(&self, this: Try, would_leave: Left) -> bool {
+        this.signed > self.latest.signed
+            && matches!(self.outcome, Outcome::Succeeded(_, left) if !left.is(would_leave))
     }
 }
 

@@ -32,6 +32,7 @@ macro_rules! each_call {
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, protocol::rehashed::KeepSubtrees, CheckDurable, GetStamp, StartPut, GetCompleted;
+            coordinator: StartTry, DoubtId;
             coordinator: Idempotent<protocol::rights::EditToken>, Idempotent<protocol::rights::SetGroup>, protocol::rights::NoteUses, protocol::rights::GetUses;
             coordinator: Idempotent<protocol::usage::SetQuota>, protocol::usage::GetUsage, protocol::usage::CheckRoom;
             coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot, protocol::keys::ChangeKeys, protocol::keys::GetKeys;

@@ -22,6 +22,8 @@ use protocol::{
 
 use crate::Rig;
 
+const ATTEMPT: Attempt = Attempt { call: [7; 32], number: 2, request: 1 };
+
 pub const SECRET: Secret = Secret([1; 32]);
 const VOLUME: Volume = Volume(0);
 const BLOB: ContentId = ContentId([2; 32]);
@@ -510,6 +512,17 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             },
         ),
         spell(b'c', StartPut { bucket: "reels".into() }),
+        spell(b'c', DoubtId { token: None, attempt: ATTEMPT }),
+        spell(
+            b'c',
+            StartTry {
+                name: Name { bucket: "reels".into(), key: "cut".into() },
+                size: Some(9),
+                token: None,
+                attempt: ATTEMPT,
+                signed: None,
+            },
+        ),
         spell(b'c', ListFindings { id: 1, from: 0 }),
         edit(CancelFsck { id: 1 }),
     ]

@@ -10,10 +10,10 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use client::{Client, Error::Denied, RequestStart, Transfer};
 use protocol::{
-    CommitNumber, Right,
+    CommitNumber, IdempotencyKey, Right,
     catalog::{
         Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Ending, Expect, GetObject,
-        Name, Naming, Object, Placement, Reference, Refusal, RefuseWrite, Since,
+        Name, Naming, Object, Placement, Reference, Refusal, RefuseWrite, SIZE_HEADER, Since,
     },
     objects::{NameBlob, NewObject, ObjectSummary, SavedObject},
 };
@@ -54,7 +54,7 @@ impl ObjectWrite {
         } else {
             Expect::NoOther
         };
-        match client.start_of_put(bucket).await {
+        match client.start_of_put(&name, None).await {
             Err(refusal @ Denied(_)) => Err(match refuse(client, &name).await? {
                 Refusal::Stands => refusal.into(),
                 _ => Denied(CatalogError::Overtaken).into(),
@@ -70,11 +70,12 @@ impl ObjectWrite {
         let Some(began) = parsed(headers, Since::BEGAN_HEADER)? else {
             // Bytes that come with a date, as a mirror's do, may be of any age. So no upload goes before them.
             if self.new.modified.is_some() {
-                self.start.move_back(self.start.began_in, None);
+                self.start.forget_time();
             }
             return Ok(None);
         };
-        self.start.move_back(CommitNumber(began), parsed(headers, Since::BEGAN_AT_HEADER)?);
+        let at: Option<IdempotencyKey> = parsed(headers, Since::BEGAN_AT_HEADER)?;
+        self.start.move_back(CommitNumber(began), at.map(|it| it.issued()));
         Ok(Some(self.start.began_in))
     }
 
@@ -232,6 +233,8 @@ pub async fn put_object(
         ("Shardtide-Began" = Option<u64>, Header,
             description = "When the upload began, from `GET /v1/since`. Otherwise it did with its first part"),
         ("Shardtide-Began-At" = Option<String>, Header, description = "`since`, from the same answer"),
+        ("Shardtide-Size" = Option<u64>, Header,
+            description = "The blob's size, if each part has given its offset. It is 409 unless they join up to that"),
         ("Shardtide-Unless-Edited" = Option<String>, Header,
             description = "Another key, percent-encoded. It is 503 if that was edited after `Shardtide-Since`"),
     ),
@@ -257,7 +260,8 @@ pub async fn name_blob(
         Some(parts) => {
             // For zero the ledger takes the upload's.
             write.start.began_in = began_in.unwrap_or_default();
-            name_parts(&adder, &mut write, parts).await
+            let size = resumable::bytes_in(&headers, SIZE_HEADER)?;
+            name_parts(&adder, &mut write, parts, size).await
         }
         None => name_existing(adder.for_copy(write.new.id).await?, &mut write, began_in).await,
     };
@@ -319,11 +323,16 @@ pub async fn confirm_object(
     Ok(Json(ObjectSummary::new(key, object, false)))
 }
 
-async fn name_parts(adder: &Adder, write: &mut ObjectWrite, parts: u32) -> client::Result<Object> {
+async fn name_parts(
+    adder: &Adder,
+    write: &mut ObjectWrite,
+    parts: u32,
+    size: Option<u64>,
+) -> client::Result<Object> {
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
     let kept = write.keep(write.current(client).await?);
-    let (parts, _permit) = resumable::parts_of(client, adder, id, parts).await?;
+    let (parts, _permit) = resumable::parts_of(client, adder, id, parts, size).await?;
     let object = match kept {
         Some(same) => same,
         None => {
@@ -369,7 +378,7 @@ async fn name_existing(
         // This upload may have committed nothing, and then a later one has the same number.
         let is_tied = |it: &Object| ending.came_by.is_none() && it.began_in == began_in;
         let is_refused = |it: &Object| {
-            it.place_for(ending) == Placement::Nowhere
+            ending.place(it, &[]) == Placement::Nowhere
                 || began_in.0 > 0 && it.blob != id && is_tied(it)
         };
         if current.as_ref().is_some_and(|it| is_refused(&it.0)) {

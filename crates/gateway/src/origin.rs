@@ -16,7 +16,7 @@ use client::{CLIENT_WAITS_FOR, Client, OLDEST};
 use hyper::body::{Frame, SizeHint};
 use protocol::{
     Right,
-    catalog::{Attempt, Signed, Since},
+    catalog::{Attempt, Order, Signed, Since},
 };
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::Instant;
@@ -25,9 +25,6 @@ use crate::{Answer, auth::Observer, json::Json};
 
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
-
-/// A file that is saved again within this time has the same date, so no tool knows which is newer.
-const SLOW_AFTER: Duration = Duration::from_secs(1);
 
 /// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
 /// Its first request may be that old.
@@ -83,9 +80,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
         came_by: client.latest_ledger_time().into(),
         was_slow: false.into(),
-        removes_rivals: headers
-            .get("user-agent")
-            .is_some_and(|it| it.as_bytes().starts_with(b"rclone/")),
+        removes_rivals: agent(headers).starts_with("rclone/"),
     });
     let (client, context) = (client.clone(), context.clone());
     request.map(|body| {
@@ -153,7 +148,7 @@ impl HttpBody for Arriving {
             && let Some(sent) = this.stretch.add(bytes, since.elapsed(), this.client.arrival())
         {
             let origin = this.context.origin().expect("`note` has set it");
-            origin.was_slow.store(origin.began.elapsed() > SLOW_AFTER, Relaxed);
+            origin.was_slow.fetch_or(origin.began.elapsed() > Order::SLOW_AFTER, Relaxed);
             let mut arrival = origin.arrival.lock();
             if this.client.is_recent(*arrival)
                 || this.resumed.get_or_insert_with(Instant::now).elapsed() > DRAINED_AFTER
@@ -173,6 +168,10 @@ impl HttpBody for Arriving {
     }
 }
 
+fn agent(headers: &HeaderMap) -> &str {
+    headers.get("user-agent").and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
 /// AWS's SDKs send one ID with every try of a call, and `attempt=N` among other things. That for PHP long
 /// had headers of its own, and counted from 0.
 fn attempt(headers: &HeaderMap) -> Option<Attempt> {
@@ -187,8 +186,7 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
     let retries = || headers.get("aws-sdk-retry")?.to_str().ok()?.split('/').next()?.parse().ok();
     let number = number.or_else(|| u32::checked_add(retries()?, 1));
     // AWS's CRT may give every try the number of the first.
-    let agent = headers.get("user-agent").and_then(|value| value.to_str().ok());
-    let number = number.filter(|_| !agent.is_some_and(|it| it.contains("CRTS3NativeClient")));
+    let number = number.filter(|_| !agent(headers).contains("CRTS3NativeClient"));
     Some(Attempt {
         call: call.finalize().into(),
         number: number.unwrap_or(0),

@@ -13,7 +13,9 @@ use axum::{
 use client::{Client, MemoryPermit};
 use protocol::{
     Cause, ContentId, MultipartId, Stripe,
-    catalog::{CatalogError, CheckDurable, Destination, Multipart, Name, Part, SavedPart},
+    catalog::{
+        CatalogError, CheckDurable, Destination, Multipart, Name, Part, SIZE_HEADER, SavedPart,
+    },
     report::Saved,
 };
 use serde::Deserialize;
@@ -59,14 +61,7 @@ pub async fn save_part(
     let meant_for = Destination { blob: id, name: destination_in(&headers)? };
     let (id, size) = (upload_of(&adder, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
-    let offset = headers.get(Multipart::OFFSET_HEADER).map(|it| {
-        let given = it.to_str().ok().and_then(|it| it.parse().ok());
-        given.ok_or(Problem::new(
-            StatusCode::BAD_REQUEST,
-            "Shardtide-Offset must be a number of bytes",
-        ))
-    });
-    let offset = offset.transpose()?;
+    let offset = bytes_in(&headers, Multipart::OFFSET_HEADER)?;
     let (began, attributes) = (gateway.client.date(), Default::default());
     let upload = Multipart {
         id,
@@ -86,6 +81,15 @@ pub async fn save_part(
     }
     part.finish(None, None).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+pub fn bytes_in(headers: &HeaderMap, name: &str) -> Result<Option<u64>, Problem> {
+    let wrong =
+        || Problem::new(StatusCode::BAD_REQUEST, format!("{name} must be a number of bytes"));
+    headers
+        .get(name)
+        .map(|it| it.to_str().ok().and_then(|it| it.parse().ok()).ok_or_else(wrong))
+        .transpose()
 }
 
 fn destination_in(headers: &HeaderMap) -> Result<Option<Name>, Problem> {
@@ -138,17 +142,23 @@ pub struct Finish {
 /// If one is missing or has been lost, the answer is 409. If they don't hash to the ID, it is 400
 /// and they are dropped. If the upload is over and the token holds the blob, it is 200.
 #[utoipa::path(
-    post, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
+    post, path = "/v1/uploads/{id}",
+    params(
+        ("id" = ContentId, Path),
+        ("Shardtide-Size" = Option<u64>, Header,
+            description = "The blob's size, if each part has given its offset. It is 409 unless they join up to that"),
+    ),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
 pub async fn finish(
     adder: Adder,
     Path(id): Path<ContentId>,
+    headers: HeaderMap,
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
-    let gateway = adder.any_scope();
+    let (gateway, size) = (adder.any_scope(), bytes_in(&headers, SIZE_HEADER)?);
     let make_blob = async {
-        let (parts, _permit) = parts_of(&gateway.client, &adder, id, finish.parts).await?;
+        let (parts, _permit) = parts_of(&gateway.client, &adder, id, finish.parts, size).await?;
         let staged = gateway.client.assemble(upload_of(&adder, id), &parts, id).await?;
         staged.hold(adder.grant.name.clone()).await
     };
@@ -180,10 +190,14 @@ pub async fn parts_of(
     adder: &Adder,
     id: ContentId,
     count: u32,
+    size: Option<u64>,
 ) -> client::Result<(Vec<Part>, Option<MemoryPermit>)> {
     let upload = upload_of(adder, id);
     let (_, parts, permit) = client.chosen_parts(upload, |it| it <= count).await?;
-    if parts.len() != count as usize {
+    // Two runs that send one file share its upload, and may cut it in other places.
+    let end =
+        parts.iter().try_fold(0, |at, it| (it.subtrees.start() == at).then_some(at + it.size));
+    if parts.len() != count as usize || size.is_some() && end != size {
         return Err(CatalogError::NoSuchPart.into());
     }
     let actual = client.identify(upload, &parts).await?;

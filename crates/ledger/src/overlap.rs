@@ -6,7 +6,13 @@ use protocol::{
     edits::Outcome,
 };
 
-use crate::{Result, Txn, objects::REMEMBERED_FOR};
+use crate::{
+    Result, Txn, decode,
+    kept_versions::{StoredVersion, beyond_versions},
+    objects::REMEMBERED_FOR,
+    sql::sql,
+    walk::path,
+};
 
 impl Txn {
     /// That of the edit which is being decided.
@@ -16,6 +22,21 @@ impl Txn {
 
     pub fn note_resumption(&mut self, upload: MultipartId) {
         self.note_for(REMEMBERED_FOR, Note::of_resumed(upload), &());
+    }
+
+    /// The newest of a key's noncurrent objects. An upload that more writes have passed goes under these alone.
+    pub async fn noncurrent_objects(&mut self, name: &Name) -> Result<Vec<Object>> {
+        let select = sql!(
+            "SELECT CAST(body || attributes AS BYTEA) FROM kept_versions
+             WHERE path > $1 AND path < $2 ORDER BY path LIMIT 100",
+            path(&name.bucket, &name.key),
+            beyond_versions(name)
+        );
+        let mut objects = vec![];
+        for (row,) in self.db.query::<(Vec<u8>,)>(select).await? {
+            objects.extend(decode::<StoredVersion>(&row)?.0.object().cloned());
+        }
+        Ok(objects)
     }
 
     /// Leaves the key as if this object had been put just before the version `later`. By default that is the

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use protocol::{
     ClusterVersion, Right, VersionId,
     catalog::{
-        Action, Attributes, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
+        Action, Attributes, Began, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
         Restoration, Undelete, Undoing, Version, VersionName, Versioning,
     },
     edits::{Outcome, Premise},
@@ -269,6 +269,8 @@ impl Txn {
             if is_other || has_versions { self.clocks().date.into() } else { object.modified };
         let object =
             self.next_version(name, Object { modified, multipart: None, ..object }).await?;
+        // No upload that began before this may replace it.
+        let object = object.with_began(Began::new(self.changes(), Some(self.now())));
         // In a suspended bucket it would be the null version, and so remove a noncurrent one.
         let null = self.version(name, Some(VersionName::Null)).await?;
         Ok(if null.is_some_and(|(it, _)| Some(it.id()) != newest) {

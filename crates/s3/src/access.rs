@@ -91,7 +91,7 @@ impl S3Access for Keys {
         if !grant.may(Right::Add) && signer.ends_with(RESCUE) {
             request.extensions_mut().insert(crate::listing::Rescue);
         }
-        if old_rclone::is_sender(request.headers()) {
+        if old_rclone::may_be_sender(request.headers(), request.uri()) {
             request.extensions_mut().insert(OldRclone);
         }
         if let Some(release) = S5cmd::of(request.headers()) {
@@ -116,6 +116,12 @@ impl S3Access for Keys {
             && !self.client.has_version(protocol::ClusterVersion::V13).map_err(Error::from)?
         {
             fail!(NotImplemented, "the checksum XXHASH64 takes `shardtide upgrade --finish` first");
+        }
+        // The processes that are forked from one that has started this SDK all draw the same IDs.
+        if !request.method().is_safe()
+            && header(headers, "user-agent").is_some_and(|it| it.contains("aws-sdk-cpp/"))
+        {
+            self.client.doubt_id().await.map_err(Error::from)?;
         }
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = body.expect("`front` holds every body");

@@ -227,7 +227,7 @@ impl Archive {
             self.check_is_no_lost_object(&listing.walk).await?;
         }
         if page.entries.is_empty() && request.get::<OldRclone>().is_some() {
-            self.check_none_lost_beside(&listing.walk).await?;
+            self.check_is_no_object(&listing.walk).await?;
         }
         let blobs =
             || page.entries.iter().filter_map(|(key, it)| Some((key, blob_of(it.as_ref()?)?)));

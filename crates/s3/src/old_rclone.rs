@@ -1,14 +1,19 @@
-//! Keeping an old rclone from taking a lost object for an empty folder, which it would then mirror.
+//! Keeping an old rclone from taking an object for an empty folder, which it would then mirror.
 //!
 //! It does so whenever a `HEAD` fails. Through `crypt` the object and the folder have different names,
 //! which no server can tie together. But they have the same parent.
 
-use axum::http::{HeaderMap, header::USER_AGENT};
-use protocol::catalog::{ListObjects, PAGE, Walk};
+use std::borrow::Cow;
+
+use axum::http::{
+    HeaderMap, Uri,
+    header::{ACCEPT_ENCODING, USER_AGENT},
+};
+use protocol::catalog::{GetObject, ListObjects, PAGE, Walk};
 
 use crate::{
     Archive,
-    terms::{Result, header},
+    terms::{self, Result, fail, header, parameters},
 };
 
 /// The oldest that is known not to.
@@ -18,18 +23,48 @@ const SOUND_MINOR_VERSION: u32 = 75;
 #[derive(Clone)]
 pub struct OldRclone;
 
-/// Debian's gives no version, and so counts as old.
-pub fn is_sender(headers: &HeaderMap) -> bool {
+/// Debian's gives no version, and so counts as old. Under another name it is known by its SDK, which asks for
+/// gzip alone and gives its calls no ID, and by asking for whole pages of a given length.
+pub fn may_be_sender(headers: &HeaderMap, uri: &Uri) -> bool {
     let version = header(headers, USER_AGENT).and_then(|it| it.strip_prefix("rclone/"));
-    version.is_some_and(|it| {
+    let is_of_its_sdk = header(headers, ACCEPT_ENCODING) == Some("gzip")
+        && !headers.contains_key("amz-sdk-invocation-id");
+    // With one key or two, a program only asks whether a folder has anything.
+    let is_whole_page = |(name, value): (Cow<str>, Cow<str>)| {
+        name == "max-keys" && value.parse().is_ok_and(|it: u32| it > 2)
+    };
+    version.map_or(is_of_its_sdk && parameters(uri).any(is_whole_page), |it| {
         let numbers = it.trim_start_matches('v').split('.').map_while(|it| it.parse::<u32>().ok());
         numbers.lt([1, SOUND_MINOR_VERSION])
     })
 }
 
 impl Archive {
+    /// For a listing that is empty.
+    pub async fn check_is_no_object(
+        &self,
+        walk @ Walk { bucket, prefix, .. }: &Walk,
+    ) -> Result<()> {
+        let Some(folder) = prefix.strip_suffix('/') else { return Ok(()) };
+        // Its `HEAD` may have failed only for an outage. `crypt` adds the ending, if it leaves names plain.
+        for key in [folder.to_owned(), format!("{folder}.bin")] {
+            if walk.after.is_empty()
+                && self.grant.covers(protocol::Right::Read, bucket, &key)
+                && let Ok(name) = terms::name(bucket, &key)
+                && self.client.call_with_retries(&GetObject(name)).await?.is_ok()
+            {
+                fail!(
+                    InvalidRequest,
+                    "{key:?} is an object, which this rclone may take for an empty folder; \
+                     run it again, or use rclone 1.{SOUND_MINOR_VERSION} or later"
+                );
+            }
+        }
+        self.check_none_lost_beside(walk).await
+    }
+
     /// Fails if the folder's parent has a lost object, even outside the token's scope. That names no key.
-    pub async fn check_none_lost_beside(&self, Walk { bucket, prefix, .. }: &Walk) -> Result<()> {
+    async fn check_none_lost_beside(&self, Walk { bucket, prefix, .. }: &Walk) -> Result<()> {
         let Some(folder) = prefix.strip_suffix('/') else { return Ok(()) };
         let parent = folder.trim_end_matches(|it| it != '/');
         if !self.client.may_have_losses()? {

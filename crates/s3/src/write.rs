@@ -100,7 +100,7 @@ impl Archive {
         metadata: Option<Metadata>,
     ) -> Result<(Attributes, client::RequestStart)> {
         let attributes = self.attributes(name, headers, metadata).await?;
-        let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
+        let start = async { Ok(self.client.start_of_put(name, *size).await?) };
         let condition = async {
             match expect {
                 Expect::Anything | Expect::NoOther => Ok(()),
@@ -139,7 +139,11 @@ impl Archive {
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
-        match self.copy_newest(&input, &headers).await {
+        let began_in = match terms::name(&input.bucket, &input.key) {
+            Ok(name) => self.client.start_of_copy(&name).await?,
+            Err(_) => CommitNumber(0),
+        };
+        match self.copy_newest(&input, &headers, began_in).await {
             Err(refusal) if refusal.is_final() => {
                 let earlier = self.earlier_copy(&input, source_name(&headers)?.0).await?;
                 earlier.map(|it| copied(it, None)).ok_or(refusal)
@@ -153,6 +157,7 @@ impl Archive {
         &self,
         input: &CopyObjectInput,
         headers: &HeaderMap,
+        began_in: CommitNumber,
     ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
         let (mut failed, mut changes) = (None, 0);
         loop {
@@ -161,7 +166,7 @@ impl Archive {
             if let Some((_, why)) = failed.take().filter(|(tried, _)| *tried == version) {
                 return Ok(Err(why));
             }
-            match self.copy(input, headers, changes < MOST_REREADS, source).await? {
+            match self.copy(input, headers, began_in, changes < MOST_REREADS, source).await? {
                 Copied::Decided(Err(client::Error::Denied(CatalogError::SourceChanged)))
                     if changes < MOST_REREADS =>
                 {
@@ -178,6 +183,7 @@ impl Archive {
         &self,
         input: &CopyObjectInput,
         headers: &HeaderMap,
+        began_in: CommitNumber,
         may_reread: bool,
         (GetVersion(from, version), found): (GetVersion, FoundVersion),
     ) -> Result<Copied> {
@@ -241,7 +247,7 @@ impl Archive {
             must_stand,
         });
 
-        let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
+        let modified = self.date_of(headers).await?;
         let (id, object) =
             (source.blob, catalog::Object { modified, multipart: None, began_in, ..source });
         let naming = Naming {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     ContentId, EventCursor, VersionId,
-    catalog::{BlobReferences, HiddenPage, Since},
+    catalog::{BlobReferences, HiddenPage, SIZE_HEADER, Since},
     events::EventPage,
     objects::{
         BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
@@ -213,13 +213,19 @@ impl Bucket {
         &self,
         api: &Api,
         object: &NewObject,
-        parts: Option<u32>,
+        parts_and_size: Option<(u32, u64)>,
         began: Option<Since>,
     ) -> Result<ObjectSummary> {
         let request = |to: &Gateway| {
             let began = began.or(to.began());
+            let (parts, size) = parts_and_size.unzip();
             let body = NameBlob { object: object.begun(began), parts };
-            begun(self.request(to, Method::POST, "/object").json(&body), object, began)
+            let request = self.request(to, Method::POST, "/object").json(&body);
+            begun(
+                size.into_iter().fold(request, |it, size| it.header(SIZE_HEADER, size)),
+                object,
+                began,
+            )
         };
         let name = async |to: &Gateway| loop {
             match to.send(request(to)).await {

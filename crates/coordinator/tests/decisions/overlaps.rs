@@ -15,6 +15,9 @@ on_both_databases!(
     no_upload_goes_before_a_put_that_may_have_waited_through_a_pause,
     nor_before_one_that_only_a_stale_ledger_makes_later,
     a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again,
+    a_passed_upload_goes_under_every_put_that_began_later,
+    no_write_lands_in_a_bucket_that_was_made_since_it_came,
+    nor_does_the_retry_of_a_client_that_numbers_no_tries,
 );
 
 const BLOBS: u8 = 8;
@@ -323,6 +326,46 @@ async fn a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_e
         (try_of(&first_was_lost, true, 2).await, first_was_lost.value().await),
         (Ok(()), Some(1))
     );
+}
+
+async fn nor_does_the_retry_of_a_client_that_numbers_no_tries(db: &Scratch) {
+    let [desk, _] = archive(db).await;
+    let key = Key::new(&desk, "plain");
+    let try_of = async |request: u64| {
+        let attempt = Some(Attempt { call: [7; 32], number: 0, request });
+        let request = Request { attempt, ..key.begin().await.signed(host::now(), Duration::ZERO) };
+        key.put(request, 1).await
+    };
+    try_of(1).await.unwrap();
+    key.put(key.begin().await, 2).await.unwrap();
+    db.execute("DELETE FROM idempotency_keys");
+    assert_eq!((try_of(2).await, key.value().await), (Err(CatalogError::Overtaken), Some(2)));
+}
+
+async fn a_passed_upload_goes_under_every_put_that_began_later(db: &Scratch) {
+    let [desk, _] = archive(db).await;
+    let key = Key::new(&desk, "versioned");
+    let (draft, mut later) = (key.begin().await, vec![]);
+    for blob in [2, 3] {
+        later.push(key.put_if(key.begin().await, blob, Expect::Anything).await.unwrap().version());
+    }
+    assert!(key.put_if(draft, 1, Expect::Anything).await.unwrap().version() < later[0]);
+}
+
+async fn no_write_lands_in_a_bucket_that_was_made_since_it_came(db: &Scratch) {
+    let [desk, _] = archive(db).await;
+    let key = Key::new(&desk, "plain");
+    let waiting = key.begin().await;
+    while key.stamp().await.key.issued() <= waiting.came.unwrap().by + Stamp::STALL {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    desk.ask(&Idempotent::new(DeleteBucket("plain".into()))).await.unwrap();
+    let create = CreateBucket(Bucket { name: "plain".into(), created: host::now() });
+    desk.ask(&Idempotent::new(create)).await.unwrap();
+    for expect in [Expect::Anything, Expect::Nothing] {
+        assert_eq!(key.put_if(waiting, 1, expect).await.err(), Some(CatalogError::NoSuchBucket));
+    }
+    assert_eq!(key.put(key.begin().await, 2).await, Ok(()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

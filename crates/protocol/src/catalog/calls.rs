@@ -575,6 +575,9 @@ pub struct ListObjects(pub Walk);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListMultiparts(pub Walk, pub Option<MultipartId>);
 
+/// Gives a blob's size as its upload is finished, and says that each part has given its offset.
+pub const SIZE_HEADER: &str = "shardtide-size";
+
 /// An upload, and up to `limit` of its parts whose numbers are above `after`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMultipart {

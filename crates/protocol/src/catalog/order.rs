@@ -34,8 +34,44 @@ pub struct StartPut {
     pub bucket: String,
 }
 
+/// The same for a try that has an ID. The ledger notes when its call began, for its retries. From version 14.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StartTry {
+    pub name: Name,
+    /// That of a put's body. A copy has none.
+    pub size: Option<u64>,
+    pub token: Option<TokenHash>,
+    pub attempt: Attempt,
+    pub signed: Option<SystemTime>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StartedTry {
+    pub stamp: Stamp,
+    pub has_bucket: bool,
+    /// If an earlier try of its call has been started, and has not taken effect.
+    pub first: Option<FirstTry>,
+}
+
+/// When a call's first try was started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FirstTry {
+    pub began_in: CommitNumber,
+    /// By the ledger's clock.
+    pub came_by: Duration,
+}
+
+/// Says that a client may give this ID to several calls. From version 14.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DoubtId {
+    pub token: Option<TokenHash>,
+    pub attempt: Attempt,
+}
+
 crate::call::calls! {
     200: StartPut => (Stamp, bool), Control;
+    150: StartTry => StartedTry, Control;
+    151: DoubtId => (), Control;
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -114,7 +150,7 @@ pub struct Order {
     /// `None` if its gateway may have stood still since.
     #[serde(default)]
     pub came: Option<Came>,
-    /// Its client took over a second to send it.
+    /// Its client took over a second to send it, counted from the first try that is known.
     #[serde(default)]
     pub was_slow: bool,
     /// Its client has given `since`, and so wants no change at all after a later edit.
@@ -152,8 +188,24 @@ pub struct Signed {
     pub came: Option<SystemTime>,
 }
 
+impl Signed {
+    /// A date is in whole seconds, and requests that are sent together may pass each other.
+    pub const LATE_AFTER: Duration = Duration::from_secs(2);
+
+    /// The refusal of an old signature is answered so much later, so that its retry has another date.
+    pub const REFUSAL_TAKES: Duration = Duration::from_secs(1);
+
+    /// How old it was when it came, by most machines' clocks.
+    pub fn lag(&self) -> Duration {
+        self.came.map_or(self.age, |it| it.duration_since(self.date).unwrap_or_default())
+    }
+}
+
 impl Order {
     pub const MOST_LEEWAY: Duration = Duration::from_millis(3200);
+
+    /// A file that is saved again within this time has the same date, so no tool knows which is newer.
+    pub const SLOW_AFTER: Duration = Duration::from_secs(1);
 
     /// For a key that has just been issued.
     pub fn since(since: IdempotencyKey) -> Order {
@@ -239,6 +291,24 @@ impl Note {
     /// That a try of this call has written the name, whatever its bytes were.
     pub fn of_written_by(attempt: Attempt, token: Option<TokenHash>, name: &Name) -> Note {
         Note::of("written by", &[&attempt.call, &Note::of_refused(token, name).0])
+    }
+
+    /// When this call began to write so many bytes to the name.
+    pub fn of_first_try(start: &StartTry) -> Note {
+        let written = Note::of_written_by(start.attempt, start.token, &start.name);
+        Note::of("first try", &[&written.0, &start.size.unwrap_or(u64::MAX).to_be_bytes()])
+    }
+
+    /// That this ID may be several calls'.
+    pub fn of_reused_id(attempt: Attempt, token: Option<TokenHash>) -> Note {
+        Note::of("reused ID", &[&attempt.call, &token.map_or([0; 32], |token| token.0)])
+    }
+
+    /// The last of these like requests to be refused for its old signature. A client may group its keys anew
+    /// for each try, so all of a token's batches share one.
+    pub fn of_old_signature(token: Option<TokenHash>, alike: &[Likeness]) -> Note {
+        let like = if let [only] = alike { &only.note.0[..] } else { &[] };
+        Note::of("old signature", &[&token.map_or([0; 32], |token| token.0), like])
     }
 
     /// The last try of this call to write the name that has been refused, whatever its bytes were.

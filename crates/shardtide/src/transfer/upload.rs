@@ -186,9 +186,15 @@ impl<'a> Upload<'a> {
     pub(super) async fn finish(&self, parts: u32, began: Option<Since>) -> Result<Uploaded> {
         let path = format!("/v1/uploads/{}", self.id);
         match &self.object {
-            None => self.held(self.api.post(&path, &json!({"parts": parts})).await?),
+            None => {
+                let request = |to: &Gateway| {
+                    let request = to.request(Method::POST, &path).json(&json!({"parts": parts}));
+                    request.header(protocol::catalog::SIZE_HEADER, self.size)
+                };
+                self.held(self.api.ask(request).await?)
+            }
             Some((bucket, it)) => {
-                self.named(bucket.name_blob(&self.api, it, Some(parts), began).await?)
+                self.named(bucket.name_blob(&self.api, it, Some((parts, self.size)), began).await?)
             }
         }
     }

@@ -1,6 +1,6 @@
 //! An edit takes effect once, and undoes no later one. The cases are in `tests/s3`.
 
-use crate::harness::{Cluster, Ledger, shell};
+use crate::harness::{Cluster, Ledger, draw, shell};
 
 on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
 
@@ -23,6 +23,12 @@ fn no_try_that_comes_late_or_twice_undoes_an_edit(ledger: Ledger) {
 #[test]
 fn the_upload_that_began_last_wins() {
     run(Ledger::Sqlite, "passed_uploads.py");
+}
+
+#[test]
+fn no_model_client_undoes_a_write_that_began_later() {
+    let flags = format!("{SMALL} --gateways 2 --coordinators 2");
+    run_with(Ledger::Sqlite, &flags, &format!("model_clients.py {} 3", draw::any::<u32>()));
 }
 
 #[test]
@@ -66,8 +72,13 @@ mod known_bugs {
     }
 
     #[test]
-    fn a_call_that_was_never_answered_replaces_no_later_master() {
+    fn the_second_of_two_equally_late_tries_replaces_no_later_master() {
         expect_no_master("late-call");
+    }
+
+    #[test]
+    fn a_link_that_was_held_up_replaces_no_later_master() {
+        expect_no_master("undated-call");
     }
 
     #[test]

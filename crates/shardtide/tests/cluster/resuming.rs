@@ -183,3 +183,21 @@ fn put_takes_a_folder() {
     assert_eq!(shell(&cluster, script), "day/a/b/t wo\nday/one\n");
     assert_eq!(cluster.run("ls").ok().lines().count(), 2);
 }
+
+#[test]
+fn parts_that_two_runs_have_cut_in_other_places_are_kept_and_not_blamed() {
+    let (cluster, size, half) = (Cluster::up(SMALL), 2 << 20, 1 << 20);
+    let blob = Blob::random(size);
+    let path = format!("/v1/uploads/{}", blob.id);
+    // The other run's first part is shorter.
+    for (number, bytes) in [(1, 0..half), (2, half..size), (1, 0..half / 2)] {
+        let part = cluster.request(Method::PUT, &format!("{path}/parts/{number}"));
+        let part = part.header("shardtide-offset", bytes.start).body(blob.bytes()[bytes].to_vec());
+        assert_eq!(part.send().unwrap().status(), 204);
+    }
+    for parts in [2, 1] {
+        let finish = cluster.request(Method::POST, &path).header("shardtide-size", size);
+        assert_eq!(finish.json(&json!({"parts": parts})).send().unwrap().status(), 409);
+    }
+    assert_eq!(saved_bytes(&cluster, &blob), (half / 2 + half) as u64);
+}

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """Counts the 503s that boto3, the AWS CLI, rclone, mc and s5cmd get on their defaults, and the calls that fail.
+MinIO's SDK for Python joins them if it is installed.
 
     SHARDTIDE=PROGRAM count_refusals.py [CASE ...]
 
 In the cases named "slow" the cluster's clocks are 30 s ahead of the clients'. It needs root.
 """
 
+import importlib.util
+import io
 import os
 import socket
 import subprocess
@@ -21,7 +24,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[4] / "tests/regression/l
 import s3_rig
 
 s3_rig.isolate()
-CLIENTS = "boto3", "aws", "rclone", "mc", "s5cmd"
+CLIENTS = "boto3", "aws", "rclone", "mc", "s5cmd", *(["minio"] if importlib.util.find_spec("minio") else [])
 
 
 class Proxy:
@@ -82,6 +85,14 @@ class Client:
             # Another writer may have deleted the object that a tool goes on to look at.
             self.calls[done.returncode and ("refused" if b"held up" in done.stdout + done.stderr else "other")] += 1
             return
+        if self.name == "minio":
+            sdk = importlib.import_module("minio").Minio(urlsplit(self.proxy.url).netloc, *self.cluster.key, secure=False, region="us-east-1")
+            try:
+                sdk.put_object("reels", key, io.BytesIO(body), len(body)) if body else sdk.remove_object("reels", key)
+                self.calls[0] += 1
+            except importlib.import_module("urllib3.exceptions").MaxRetryError:
+                self.calls["refused"] += 1
+            return
         try:
             self.boto.put_object(Bucket="reels", Key=key, Body=body) if body else self.boto.delete_object(Bucket="reels", Key=key)
             self.calls[0] += 1
@@ -105,6 +116,12 @@ def anothers_key(client, other):
         client.edit(key, b"master")
 
 
+def hand_over(client, other):
+    for _ in range(4):
+        other.must("PUT", f"/reels/{client.name}-key", b"another editor's")
+        client.edit(f"{client.name}-key")
+
+
 def lost_answer(client, other):
     for nth in range(3):
         key = f"{client.name}-key-{nth}"
@@ -112,7 +129,7 @@ def lost_answer(client, other):
         client.edit(key, b"draft")
 
 
-CASES = {f"{clock}-{it.__name__}": (it, ahead) for clock, ahead in (("right", 0), ("slow", 30)) for it in (lock_file, busy_key, anothers_key, lost_answer)}
+CASES = {f"{clock}-{it.__name__}": (it, ahead) for clock, ahead in (("right", 0), ("slow", 30)) for it in (lock_file, busy_key, anothers_key, hand_over, lost_answer)}
 for case in sys.argv[1:] or CASES:
     (work, ahead), before = CASES[case], dict(os.environ)
     os.environ.update(s3_rig.clock(f"+{ahead}") if ahead else {})

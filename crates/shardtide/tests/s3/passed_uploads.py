@@ -9,18 +9,19 @@ import signal
 import subprocess
 import time
 import unittest
+import uuid
 from urllib.parse import urlsplit
 
-from every_pair import OLD, Key, answered, api, make_bucket, must, s3
-from late_tries import read
+from every_pair import NO_HEADERS, OLD, Key, answered, api, make_bucket, must, numbered, s3
+from late_tries import ago, read
 from rig import CLUSTER, Signed, b3sum, sha256
 
 KINDS = "plain", "versioned", "suspended", "locked"
 
 
-def stalled_put(key, body=b"a rough cut"):
+def stalled_put(key, body=b"a rough cut", headers=NO_HEADERS, when=None):
     """Gives a function that sends the rest. It is as long as the master, so it passes for a try of that too."""
-    signed = Signed("PUT", key.path, sha256(body))
+    signed = Signed("PUT", key.path, sha256(body), headers, when)
     line = http.client.HTTPConnection(urlsplit(signed.url).netloc)
     line.request("PUT", key.path, None, signed.headers | {"content-length": str(len(body)), "expect": "100-continue"})
     # The gateway asks for the body once the put has its place in the order.
@@ -127,6 +128,28 @@ class Refused(unittest.TestCase):
         must(key.put("the masters"))
         self.assertEqual((answered(complete).status, read(key.path)), (400, "the masters"))
 
+    def test_also_under_another_name(self):
+        key = Key(make_bucket())
+        finish = stalled_put(key, headers={"x-amz-meta-mtime": "1700000000"})
+        must(key.put("the masters"))
+        time.sleep(1.5)
+        self.assertEqual((finish().status, read(key.path)), (400, "the masters"))
+
+    def test_the_retry_of_a_copy(self):
+        key, call = Key(make_bucket()), uuid.uuid4().hex
+        self.assertEqual(key.copy("1")(None, numbered(call, 1) | {"shardtide-since": "long ago"}).status, 503)
+        must(key.put("the masters"))
+        time.sleep(2)
+        self.assertEqual((answered(lambda: key.copy("1")(None, numbered(call, 2))).status, read(key.path)), (400, "the masters"))
+
+    def test_a_try_that_was_late_before_another_put_passed_it(self):
+        key = Key(make_bucket("versioned"))
+        for it in "a rough cut", "the master":
+            must(key.put(it))
+        finish = stalled_put(key, when=ago(30))
+        must(key.put("a mistake"))
+        self.assertEqual((finish().status, events(key)), (400, ["put"] * 4))
+
     def test_one_that_only_a_mirrors_old_bytes_have_passed(self):
         for is_in_parts in False, True:
             key, draft = Key(make_bucket()), os.urandom(9)
@@ -138,6 +161,19 @@ class Refused(unittest.TestCase):
             else:
                 must(api("PUT", key.object, draft, {"shardtide-object": base64.b64encode(json.dumps(new).encode())}))
             self.assertEqual(answered(complete).status, 400)
+
+
+class OldRclone(unittest.TestCase):
+    def test_it_is_shown_no_empty_folder_with_an_objects_name_whatever_it_calls_itself(self):
+        key = Key(make_bucket())
+        listing = s3("GET", f"/{key.bucket}?delimiter=%2F&max-keys=1000&prefix={key.key}%2F")
+        for headers, status in [
+            ({"user-agent": "rclone/v1.60.1"}, 400),
+            ({"user-agent": "backup/1.0", "accept-encoding": "gzip"}, 400),
+            ({"user-agent": "rclone/v1.76.1", "accept-encoding": "gzip"}, 200),
+            ({"user-agent": "backup/1.0"}, 200),
+        ]:
+            self.assertEqual(answered(lambda headers=headers: listing(None, headers)).status, status, headers)
 
 
 class Pauses(unittest.TestCase):

@@ -2,11 +2,13 @@
 
 import base64
 import hashlib
+import http.client
 import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
+from urllib.parse import urlsplit
 
 from rig import S3, Case, Signed, sha256, shardtide
 
@@ -54,6 +56,15 @@ class Tries(Case):
             self.assertEqual(self.attempt(call, 1, *request), status)
             self.assertEqual([self.read("a")] if "a" in self.keys() else [], [b"draft"] * (status == 200))
 
+    def test_one_whose_first_try_was_lost_is_not_confirmed_unmade_if_ids_are_known_to_repeat(self):
+        for earlier_calls, agent in (1, {"user-agent": "aws-sdk-cpp/1.11.400"}), (2, {}):
+            call = uuid.uuid4().hex
+            for _ in range(earlier_calls):
+                self.assertEqual(self.attempt(call, 1, "DELETE", b"", agent), 204)
+                self.put("a", b"between")
+                self.first_signed[call] += timedelta(seconds=1)
+            self.assertEqual((self.attempt(call, 2, "DELETE", b"", agent), self.read("a")), (503, b"between"))
+
     def test_known_bug_so_is_one_whose_first_try_was_lost(self):
         """When journal/bugs/keys-1.md is all fixed, remove the assertRaisesRegex."""
         call = uuid.uuid4().hex
@@ -99,6 +110,17 @@ class Tries(Case):
         self.assertEqual([delete.send()[0], delete.send()[0]], [204, 204])
         self.put("a", b"master")
         self.assertEqual((delete.send()[0], self.read("a")), (503, b"master"))
+
+    def test_nor_after_a_master_that_another_machine_with_its_token_signed_in_that_second(self):
+        when, path = ahead(-10), f"/{self.bucket}/a"
+        delete, put = Signed("DELETE", path, sha256(b""), when=when), Signed("PUT", path, sha256(b"master"), when=when)
+        self.assertEqual(delete.send()[0], 204)
+        other = http.client.HTTPConnection(urlsplit(put.url).netloc, source_address=("127.0.0.2", 0))
+        other.request("PUT", path, b"master", put.headers)
+        is_confirmed = other.getresponse().status == 200
+        other.close()
+        delete.send()
+        self.assertEqual(self.keys(), ["a"] * is_confirmed)
 
     def test_but_a_slow_clock_can_make_one_request_twice_in_a_second(self):
         when, began, statuses = ahead(-10), time.monotonic(), []
@@ -278,11 +300,21 @@ class Tries(Case):
         """With no invocation ID, by a clock that is so far ahead."""
         return Signed(method, f"/{self.bucket}/a", sha256(body), headers, ahead(seconds), key).send(body)[0]
 
+    def retried(self, *request, **more):
+        """A slow clock is asked to try again if another has just edited the key. On a busy machine that may recur."""
+        statuses = (self.signed(*request, **more) for _ in range(5))
+        return next((it for it in statuses if it != 503), 503)
+
+    def test_a_call_that_was_never_answered_replaces_no_later_master(self):
+        for request, _ in self.requests():
+            self.put("a", master := os.urandom(8))
+            self.assertEqual((self.signed(-300, *request, key=new_key()), self.read("a")), (503, master))
+
     def test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock(self):
         keys = {clock: new_key() for clock in (300, 0, -300)}
         for request, status in self.requests():
             for clock, key in keys.items():
-                self.assertEqual(self.signed(clock, *request, key=key), status)
+                self.assertEqual(self.retried(clock, *request, key=key), status)
                 self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8), key=key), 200)
                 for held_up in 60, 4:
                     self.assertEqual((self.signed(clock - held_up, *request, key=key), self.read("a")), (503, master))
@@ -295,31 +327,31 @@ class Tries(Case):
 
     def test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since(self):
         now, path = datetime.now(timezone.utc), f"/{self.bucket}/a"
-        slow = Signed("PUT", path, sha256(b"master"), when=now - timedelta(seconds=61))
+        slow = Signed("PUT", path, sha256(b"master"), when=now)
 
         def body():
             yield b"mas"
-            self.assertEqual(self.signed(-50, "DELETE"), 204)
+            self.assertEqual(self.signed(11, "DELETE"), 204)
             yield b"ter"
 
         self.assertEqual(slow.send(body(), {"content-length": "6"})[0], 200)
-        self.assertEqual((self.signed(-60, "DELETE"), self.read("a")), (503, b"master"))
+        self.assertEqual((self.signed(1, "DELETE"), self.read("a")), (503, b"master"))
 
     def test_a_slow_clock_with_no_id_writes_what_others_have_written(self):
         self.assertEqual(self.signed(800, "PUT", b"fast", key=new_key()), 200)
         self.assertEqual(self.signed(800, "PUT", b"faster"), 200)
-        self.assertEqual((self.signed(-300, "PUT", b"slow"), self.read("a")), (200, b"slow"))
+        self.assertEqual((self.retried(-300, "PUT", b"slow"), self.read("a")), (200, b"slow"))
         self.put("a", b"right")
-        self.assertEqual((self.signed(-300, "DELETE"), self.keys()), (204, []))
+        self.assertEqual((self.retried(-300, "DELETE"), self.keys()), (204, []))
         # The same request as another's, where it undoes nothing.
         self.assertEqual([self.signed(clock, "PUT", b"same") for clock in (0, -300, -300)], [200] * 3)
 
-    def test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source(self):
+    def test_a_slow_clock_costs_no_copy_of_a_new_source_and_no_write_of_its_own_key(self):
         when = datetime.now(timezone.utc) - timedelta(seconds=300)
         self.put("a", b"new")
         copy = {"x-amz-copy-source": f"{self.bucket}/a"}
         self.assertEqual(Signed("PUT", f"/{self.bucket}/b", sha256(b""), copy, when).send()[0], 200)
-        delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=when)
+        delete = Signed("DELETE", f"/{self.bucket}/b", sha256(b""), when=when)
         self.assertEqual(delete.send(b"", {"amz-sdk-invocation-id": uuid.uuid4().hex})[0], 204)
 
     def test_a_success_is_not_given_again_for_other_bytes(self):
@@ -383,17 +415,24 @@ class OverlappingUploads(Case):
         self.put("a", b"master")
         self.assertEqual((complete(), self.read("a")), (etag, b"master"))
 
-    def test_it_replaces_copies_its_own_bytes_and_a_deletion(self):
+    def test_or_was_a_copy(self):
+        copy = lambda: self.s3.copy_object(**self.at("a"), CopySource=self.at("source"))
+        self.put("source", b"master")
+        # The second copy finds the key with the same bytes.
+        for meanwhile in copy, copy, lambda: self.begin()():
+            complete = self.begin(b"draft")
+            meanwhile()
+            self.refused("InvalidRequest", complete)
+            self.assertEqual(self.read("a"), b"master")
+
+    def test_it_replaces_new_metadata_its_own_bytes_and_a_deletion(self):
         for meanwhile in (
             self.touch,
-            lambda: self.s3.copy_object(**self.at("a"), CopySource=self.at("source")),
-            lambda: self.begin()(),
             lambda: self.put("a", b"master"),
             lambda: (self.put("a", b"draft"), self.s3.delete_object(**self.at("a"))),
         ):
             self.put("a", b"old")
             complete = self.begin(b"master")
-            self.put("source", b"copied")
             meanwhile()
             complete()
             self.assertEqual(self.read("a"), b"master")
@@ -431,11 +470,12 @@ class Dates(Case):
 
     def test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value(self):
         keys = "new", "replaced", "deleted"
+        self.put("replaced", b"quick")
         completions = [self.begin(key) for key in keys]
         time.sleep(1.1)
         self.put("deleted", b"quick")
-        # After a put, that key's completion would go before it.
-        self.s3.copy_object(**self.at("replaced"), CopySource=self.at("deleted"))
+        # A put would pass that key's completion, and a copy of another key would refuse it.
+        self.s3.copy_object(**self.at("replaced"), CopySource=self.at("replaced"), MetadataDirective="REPLACE")
         dates = {key: self.date(key) for key in keys[1:]}
         self.s3.delete_object(**self.at("deleted"))
         for complete in completions:

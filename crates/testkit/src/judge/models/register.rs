@@ -35,12 +35,16 @@ pub fn steps<'a>(run: &Run<'a>, call: Call<'a>) -> Vec<Step<Action>> {
                 Condition::Blob(blob) => Some(Some(blob.id.clone())),
             };
             match outcome {
-                _ if took_effect && rivals::may_be_passed(run, &call) => Action::WriteOrPass(blob.id.clone(), rivals::values(run, &call)),
+                _ if took_effect && rivals::may_be_passed(run, &call) => {
+                    Action::WriteOrPass(blob.id.clone(), rivals::values(run, &call))
+                }
                 _ if took_effect => Action::Write { value: Some(blob.id.clone()), only_over },
                 Outcome::Unmet | Outcome::NotFound => {
                     only_over.map_or(Action::Absurd, Action::SawOtherThan)
                 }
-                Outcome::Invalid if only_over.is_none() => Action::SawOneOf(rivals::values(run, &call)),
+                Outcome::Invalid if only_over.is_none() => {
+                    Action::SawOneOf(rivals::values(run, &call))
+                }
                 _ => return vec![],
             }
         }
