@@ -144,6 +144,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.
 - [overlapping-uploads](overlapping-uploads.md): the upload that began last wins, and both are confirmed.
+- [one-place-for-each-write](one-place-for-each-write.md): when copies, retries and held-up calls began, and the refusals that this costs.
 - [one-call-for-a-file](one-call-for-a-file.md): making `put` take effect once, whichever requests it takes.
 - [date-vote](date-vote.md): how machines vote on the date, and what each use of it does in doubt.
 - [pause-vote](pause-vote.md): how machines vote on whether a gateway was paused.

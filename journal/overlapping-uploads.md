@@ -4,7 +4,7 @@
 Completions got a final 400 for that, also in versioned buckets ([S6](bugs/S6.md)). Single puts didn't, since that failed 61 of 200 puts to a busy key.
 
 **The rule.** The upload that began last is current, and both get 200. The older one takes effect just before the write that passed it. That write began, and so was committed, within the older upload's call,
-so the history is linearizable, and no reader could have seen the older value. [`Object::place_for`](../crates/protocol/src/catalog/overlap.rs) decides it, as a pure function.
+so the history is linearizable, and no reader could have seen the older value. [`Ending::place`](../crates/protocol/src/catalog/overlap.rs) decides it, as a pure function.
 
 S6's page called this impossible, because `aws s3 mv` deletes its file after a 200. That was wrong: had `mv` ended a second sooner, the later put would have replaced its object just the same.
 
@@ -48,7 +48,7 @@ An independent test then found three ways in which the 200 lost a master that th
 - **rclone looks at the key after its upload.** It took the master for its own corrupted copy, deleted it, and sent the draft again. A linearizable answer was not enough for a client that assumes it is alone. It is known by its `User-Agent`.
 - **A mirror's put began just now, but its bytes are old.** It passed the master that an editor was uploading at the second site. A write that brings its own date, and no beginning, is no overwrite.
 
-**What is left.** An SDK's retry after a broken connection is a new upload. To know better, the ledger would have to commit a note before each put's body is read.
+An SDK's retry after a broken connection was then still a new upload, and a copy had no beginning. [one-place-for-each-write](one-place-for-each-write.md) has what came after.
 
 **Tests.** `overlapping_writes_are_linearizable_and_none_replaces_one_that_began_later` draws 300 histories of five writers for each database, and searches each for an order.
 `the_upload_that_began_last_wins` has versions, locks, events, `undelete` and pauses. The rebuild's property test draws passed uploads too.

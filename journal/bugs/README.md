@@ -65,6 +65,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [lost-purge](lost-purge.md) | open | A blob that has had 410 is back for another grace after a catch-up | `known_bug_a_blob_that_was_purged_just_before_a_catch_up_stays_deleted` | a fix would have denials wait for the purge's row |
 | [recovery-8b](recovery-8b.md#a-command-while-too-few-nodes-answer) | open | A token whose revocation was lost gives a command while no node answers | `known_bug_a_revoked_token_gives_no_command_though_no_node_answers` | a fix would need the join secret in an emergency |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
+| [undated-call](undated-call.md) | open | A link's put that was held up replaces a later master | `a_link_that_was_held_up_replaces_no_later_master` | a fix would end a link at its key's first write |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
@@ -89,6 +90,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-page-7](r3-page-7.md), r3-page-8 | open, with no test | The editors' page has unclear refusals, a narrow breadcrumb and double downloads | | |
 | | | **Fixed: lost or denied data** | | |
 | [r3-outside-1](r3-outside-1.md), 2, 3, 4 | fixed | `put --mhl` saved damaged files that it had not matched with their entries | `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` | an unlisted file replaces nothing |
+| [r3-clients-14](r3-clients-14.md) | fixed | An older upload replaced a master that was moved onto its key | `no_model_client_undoes_a_write_that_began_later` | that upload gets 400 |
+| [r3-clients-15](r3-clients-15.md) | fixed | The retry of an older `put --to` replaced a later conditional write | the same | that retry gets 400 |
+| [r3-clients-16](r3-clients-16.md) | fixed | Two `put`s of one file spoiled each other's parts | `parts_that_two_runs_have_cut_in_other_places_are_kept_and_not_blamed` | none |
+| [suspect-1](suspect-1.md) | fixed | A late try was stored after its retry and a later master | `a_passed_upload_goes_under_every_put_that_began_later` | a query for a passed upload |
+| [suspect-2](suspect-2.md) | fixed | An SDK's retry of an older upload replaced a master | `no_model_client_undoes_a_write_that_began_later` | a note for a put, a transaction for a copy |
+| [suspect-3](suspect-3.md) | fixed | rclone under another name deleted a later master, or the last good copy | `test_also_under_another_name` | 400 for any passed upload with `mtime` |
+| [suspect-4](suspect-4.md) | fixed | A put that had waited landed in a new bucket of the same name | `no_write_lands_in_a_bucket_that_was_made_since_it_came` | a row is read for each write |
 | [outside-5](outside-5.md), outside-16 | fixed | A lifecycle rule that had lost its filter emptied the bucket | `test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more` | a rule needs a filter, as in S3 |
 | [suspect-10](suspect-10.md) | fixed | A rule that an earlier release had misread went on removing versions | `a_rule_is_doubted_if_a_lost_filter_or_a_cut_number_would_remove_more` | the upgrade disables most rules once |
 | [r3-page-1](r3-page-1.md) | fixed | The editors' page overwrote a file unasked, after its uploader had gained rights | `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked` | an uploader who can't read is told that a delivered file is already there |
@@ -808,7 +816,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [history-2](history-2.md) | fixed | a hidden version expires while its nodes are away |
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
 | [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
-| [late-call](late-call.md) | open | a call that was never answered replaces a later master |
+| [late-call](late-call.md) | partly fixed | a call that was never answered replaces a later master |
 | [late-retry](late-retry.md) | fixed | a retry that comes an hour later, or after a rebuild, takes effect again |
 | [lead-1](lead-1.md) | partly fixed | a deposed primary acknowledges commits that it never got |
 | [lead-1b](lead-1b.md) | fixed | a deposed primary can't start if its successor is lost before the rewind ends |
