@@ -135,6 +135,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.
 - [catalog-snapshots](catalog-snapshots.md): a daily copy of the names, locks and tokens on the nodes, so that no backup is needed for them.
 - [catching-up](catching-up.md): a ledger that reads only the rows that it lacks, and the fence between two copies.
+- [one-history](one-history.md): why a rebuild drops what a stale copy of the ledger wrote, and how it knows.
 - [two-ledgers](two-ledgers.md): how a rebuild knows which of two copies of the ledger confirmed an edit.
 - [rebuild-gives-up-nothing](rebuild-gives-up-nothing.md): checking a rebuild's result, and giving up without destroying.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one. **Partly superseded** by [catching-up](catching-up.md): the scan is now the last resort.

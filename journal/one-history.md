@@ -60,6 +60,7 @@ And it does if the server was ever promoted and has attested in this run, provid
 
 - An upload takes no more calls. The first confirmation of a gateway in a run takes three more rounds, unless the background has been faster.
 - A busy gateway makes a check and up to three synced rounds every 5 s, and an idle one every ten minutes. That is two rows each time.
+- A rebuild keeps about 100 bytes more in memory for each row that it collects.
 - A row of holds has 9 bytes more, for its commit, and every row one for its tips.
 - `GET` of a certificate collects the marks. A retirement and a setting wait for an attestation.
 - If there are dead rows, the nodes' records are listed twice. Much of what is collected is a digest of every row, and this was the way that could forget none.

@@ -97,6 +97,23 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [suspect-2](suspect-2.md) | fixed | An SDK's retry of an older upload replaced a master | `no_model_client_undoes_a_write_that_began_later` | a note for a put, a transaction for a copy |
 | [suspect-3](suspect-3.md) | fixed | rclone under another name deleted a later master, or the last good copy | `test_also_under_another_name` | 400 for any passed upload with `mtime` |
 | [suspect-4](suspect-4.md) | fixed | A put that had waited landed in a new bucket of the same name | `no_write_lands_in_a_bucket_that_was_made_since_it_came` | a row is read for each write |
+| [forks-1](forks-1.md) | fixed | a paused primary woke, and a blob that had its certificate was lost | `the_remains_of_a_stale_upload_never_replace_a_blobs_copy` | |
+| [forks-2](forks-2.md) | fixed | a stale copy's purge made a catch-up drop a master that was uploaded again | `a_stale_purge_takes_no_blob_that_is_in_its_grace` | |
+| [forks-3](forks-3.md) | fixed | a rebuild skipped a stale edit of a group, and left the group with no rights | `a_stale_copy_revokes_a_token_for_good_but_takes_no_right_from_a_group` | |
+| [forks-4](forks-4.md) | fixed | a paused primary woke, and the whole cluster stopped until it was scanned | `the_remains_of_a_stale_upload_never_replace_a_blobs_copy` | |
+| [forks-5](forks-5.md) | fixed | a paused primary woke, and a takedown ended | `after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` | |
+| [forks-6](forks-6.md) | fixed | a paused primary woke, and a revoked token deleted masters | `after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` | |
+| [forks-8](forks-8.md) | fixed | after a failover's own catch-up, a restore of the last backup needed a scan | `a_row_that_one_catch_up_has_missed_costs_the_next_no_scan` | |
+| [forks-9](forks-9.md) | fixed | a paused primary woke, and confirmed settings and a retirement were undone | `a_stale_switch_undoes_no_setting_however_many_nodes_have_heard_of_it` | |
+| [crypt-8](crypt-8.md) | fixed | a catch-up gave a sound blob the remains of a stale ledger's upload | `the_remains_of_a_stale_upload_never_replace_a_blobs_copy` | |
+| [crypt-9](crypt-9.md) | fixed | a catch-up did the same to a blob that was sent to both copies of the ledger | `the_remains_of_a_stale_upload_never_replace_a_blobs_copy` | |
+| [r3-history-1](r3-history-1.md) | fixed | a listing showed files that the failover then lost | `no_answer_shows_an_edit_that_the_nodes_can_not_store_unless_they_are_full` | |
+| [r3-history-2](r3-history-2.md) | fixed | a catch-up carried out an old DELETE, and no follower of the events was told | `after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` | |
+| [r3-history-3](r3-history-3.md) | fixed | a put that got 503 blocked a rebuild days later, and replaced a master with nothing | `after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` | |
+| [r3-history-4](r3-history-4.md) | fixed | one node that came back two minutes after a failover stopped the whole cluster | `a_mark_from_below_an_attested_commit_needs_no_operator` | |
+| [r3-history-5](r3-history-5.md) | fixed | a catch-up made a token an admin, after its role was set back with exit 0 | `after_any_edits_of_both_the_whole_catalog_is_that_of_the_copy_that_served` | |
+| [r3-history-6](r3-history-6.md) | fixed | after a failover without one node, the last backup took a scan | `a_row_that_one_catch_up_has_missed_costs_the_next_no_scan` | |
+| [r3-restore-4](r3-restore-4.md) | fixed | a ledger that was lost again just after a catch-up needed a scan | `a_ledger_that_is_lost_just_after_a_catch_up_can_catch_up_again` | |
 | [outside-5](outside-5.md), outside-16 | fixed | A lifecycle rule that had lost its filter emptied the bucket | `test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more` | a rule needs a filter, as in S3 |
 | [suspect-10](suspect-10.md) | fixed | A rule that an earlier release had misread went on removing versions | `a_rule_is_doubted_if_a_lost_filter_or_a_cut_number_would_remove_more` | the upgrade disables most rules once |
 | [r3-page-1](r3-page-1.md) | fixed | The editors' page overwrote a file unasked, after its uploader had gained rights | `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked` | an uploader who can't read is told that a delivered file is already there |
