@@ -53,6 +53,7 @@ async fn details(Gateway { client, .. }: &Gateway, name: &str) -> client::Result
             Versioning::Enabled | Versioning::Locking(_) => VersioningStatus::Enabled,
         },
         may_have_losses: client.may_have_losses()?,
+        keeps_provenance: fleet.version >= protocol::ClusterVersion::V14,
         generation: format!(
             "{}-{:x}-{:x}",
             fleet.cluster,

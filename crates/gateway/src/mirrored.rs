@@ -1,13 +1,19 @@
 //! Giving tokens, groups and buckets' settings to a second site, and taking a first site's.
 
-use axum::{extract::Path, http::StatusCode};
+use axum::{
+    extract::{Path, Query},
+    http::{HeaderMap, StatusCode},
+};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use protocol::{
+    ClusterId, ClusterVersion,
     catalog::{BucketSettings, ConfigureBucket, GetBucketSettings, ListBuckets},
     encoding,
-    mirrored::{MirrorAccess, Parcel, Taken},
+    mirrored::{Following, MirrorAccess, MirrorEdit, Mirrored, Parcel, Taken},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use telemetry::RequestContext;
+use utoipa::IntoParams;
 
 use crate::{
     Answer,
@@ -45,7 +51,14 @@ pub async fn give_access(auditor: Auditor) -> Answer<Vec<Parcel>> {
 pub async fn take_access(admin: Admin, Json(parcel): Json<Parcel>) -> Answer<Taken> {
     let client = &admin.unscoped()?.client;
     require_upgrade(client, "mirroring tokens").await?;
-    let MirrorAccess { entries } = unpack(parcel)?;
+    let MirrorAccess { mut entries } = unpack(parcel)?;
+    if client.view()?.fleet.version < ClusterVersion::V14 {
+        for entry in &mut entries {
+            if let Mirrored::Issuer { issuer } = entry {
+                issuer.groups = None;
+            }
+        }
+    }
     let before = client.refresh_view().await?.access;
     let is_news = |it| before.is_news_from_mirror(it) == Ok(true);
     if entries.iter().any(is_news) {
@@ -78,26 +91,50 @@ pub async fn give_settings(reader: Reader, Path(bucket): Path<String>) -> Answer
     Ok(Json(pack(&settings)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct How {
+    /// Also replace what an admin has set here.
+    #[serde(default)]
+    overwrite: bool,
+}
+
 /// Give a bucket the settings that it has at a first site
 ///
-/// Each request changes one, so repeat it until none has changed. Its lifecycle rules come disabled, and it
-/// keeps any default retention of its own.
+/// Each request changes one, so repeat it until none has changed. New lifecycle rules come disabled. A setting
+/// that has been edited here is left out, and a default retention is only made stricter.
 #[utoipa::path(
-    post, path = "/v1/mirror/buckets/{bucket}", params(("bucket" = String, Path)),
+    post, path = "/v1/mirror/buckets/{bucket}", params(("bucket" = String, Path), How),
     responses((status = 200, body = Taken)),
 )]
 pub async fn take_settings(
     admin: Admin,
     Path(bucket): Path<String>,
+    Query(How { overwrite }): Query<How>,
     Json(parcel): Json<Parcel>,
 ) -> Answer<Taken> {
     let client = &admin.unscoped()?.client;
     s3::validation::bucket(&bucket)?;
     require_upgrade(client, "mirroring a bucket's settings").await?;
     let own: BucketSettings = client.ask(&GetBucketSettings(bucket.clone())).await?;
-    let changes = own.changes_to_follow(unpack(parcel)?);
+    let original: BucketSettings = unpack(parcel)?;
+    let keeps_sources = client.view()?.fleet.version >= ClusterVersion::V14;
+    let Following { changes, conflicts, notes } = own.follow(&original, overwrite, keeps_sources);
+    let mut taken = Taken { changes: 0, left_out: conflicts, notes };
     // One request makes one edit, so that its retries take effect once.
-    let Some(setting) = changes.into_iter().next() else { return Ok(Json(Taken::default())) };
-    client.edit(ConfigureBucket { bucket, setting }).await?;
-    Ok(Json(Taken { changes: 1, left_out: vec![] }))
+    if let Some((setting, id)) = changes.into_iter().next() {
+        // Release 0.3.0 doesn't name its cluster.
+        let cluster = original.cluster.unwrap_or(ClusterId([0; 16]));
+        let mirror = MirrorEdit { id, ..MirrorEdit::from_cluster(cluster) };
+        let context = RequestContext::current().expect("it serves a request");
+        let edit = client.edit(ConfigureBucket { bucket, setting });
+        context.with_mirror(Some(mirror)).scope(edit).await?;
+        taken.changes = 1;
+    }
+    Ok(Json(taken))
+}
+
+/// With one that makes no sense, the edit counts as an editor's, which no mirror undoes.
+pub fn edit_in(headers: &HeaderMap) -> Option<MirrorEdit> {
+    headers.get(MirrorEdit::HEADER)?.to_str().ok()?.parse().ok()
 }

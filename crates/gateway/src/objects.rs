@@ -14,6 +14,7 @@ use protocol::{
         CatalogError, ChangeVersion, DeleteObjects, Expect, FoundVersion, GetVersion, KeyToDelete,
         ListVersions, Name, Version, VersionChange, VersionName, Versioning, Walk,
     },
+    mirrored::Lineage,
     objects::{KeyVersion, NewTags, ObjectDetails, ObjectSummary, UNLESS_EDITED, VersionPage},
 };
 use s3::validation;
@@ -96,8 +97,10 @@ pub async fn list_versions(
     match gateway.client.ask(&GetVersion(name.clone(), None)).await {
         Err(client::Error::Denied(CatalogError::NoSuchKey)) => return Ok(Json(Default::default())),
         Ok(only) if only.versioning == Versioning::Off && after.is_none() => {
+            let lineage = Some(Lineage::of_object(&only.object, &only.attributes.tags));
             let (version, object) = (only.object.version(), details(gateway, key, only).await?);
-            let versions = vec![KeyVersion { version, is_null: true, object: Some(object) }];
+            let versions =
+                vec![KeyVersion { version, is_null: true, object: Some(object), lineage }];
             return Ok(Json(VersionPage { versions, next: None }));
         }
         Ok(_) | Err(client::Error::Denied(CatalogError::DeleteMarker(_))) => {}
@@ -150,7 +153,8 @@ async fn look_up(
     let found = match gateway.client.ask(&GetVersion(name.clone(), Some(wanted))).await {
         Err(client::Error::Denied(CatalogError::NoSuchVersion)) => return Ok(None),
         Err(client::Error::Denied(CatalogError::DeleteMarker(it))) => {
-            return Ok(Some(KeyVersion { version: it.id, is_null: it.is_null, object: None }));
+            let (version, lineage) = (it.id, Some(Lineage::of_marker(&it)));
+            return Ok(Some(KeyVersion { version, is_null: it.is_null, object: None, lineage }));
         }
         found => found?,
     };
@@ -160,6 +164,7 @@ async fn look_up(
     Ok(Some(KeyVersion {
         version,
         is_null,
+        lineage: Some(Lineage::of_object(&found.object, &found.attributes.tags)),
         object: Some(details(gateway, name.key.clone(), found).await?),
     }))
 }

@@ -61,6 +61,7 @@ async fn serve(
     let context = context.with_fields(request.headers().len() + parameters);
     let behind = |&peer| proxies::client_address(&gateway.trusted_proxies, peer, request.headers());
     let context = context.with_address(request.extensions().get().and_then(behind));
+    let context = context.with_mirror(crate::mirrored::edit_in(request.headers()));
     let context = context.with_body_len(body_len(&request));
     key.inspect(|key| context.set_key(key));
     let entry = gateway.access_log.begin(&context, &request);

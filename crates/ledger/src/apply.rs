@@ -30,8 +30,9 @@ impl Txn {
                 ));
                 self.drop_settings_of_earlier_buckets(bucket);
             }
-            Outcome::BucketConfigured { bucket, setting } => {
-                self.store_bucket_setting(bucket, setting)
+            Outcome::BucketConfigured { bucket, setting, source } => {
+                self.store_bucket_setting(bucket, setting);
+                source.iter().for_each(|it| self.store_setting_source(bucket, setting.name(), it));
             }
             Outcome::BucketDeleted { name, removal } => {
                 // In a replay, a name from later or from another history keeps its bucket.
@@ -75,8 +76,12 @@ impl Txn {
                     self.uncover(name, effect.and_then(|it| it.begins.clone())).await?;
                 }
             }
-            Outcome::Tagged { name, version, tags } => {
+            Outcome::Tagged { name, version, tags, provenance } => {
                 if let Some((version, old)) = self.version_by_id(name, *version).await? {
+                    let version = match version {
+                        Version::Object(it) => it.with_provenance(*provenance).into(),
+                        marker => marker,
+                    };
                     let new = (version, Attributes { tags: tags.clone(), ..old });
                     self.store_version(name, &new, None).await?;
                     self.amend_hidden(name, &new);

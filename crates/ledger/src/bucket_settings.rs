@@ -1,17 +1,26 @@
 //! A bucket's versioning, Object Lock, tags, lifecycle rules and CORS rules.
 
-use std::time::UNIX_EPOCH;
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
     RpcError,
     catalog::{Bucket, BucketSetting, BucketSettings, CatalogError, CorsRule, Rule, Versioning},
     edits::Outcome,
+    mirrored::SettingSource,
 };
 use serde::de::DeserializeOwned;
 use sqlx::query_scalar;
 
 use crate::{Prefetch, Reader, Result, Txn, decode, encode, sql::sql};
+
+/// Each setting's name, and that of the row which says where its value came from.
+const SOURCE_ROWS: [(&str, &str); 4] = [
+    (BucketSetting::VERSIONING, "source of versioning"),
+    (BucketSetting::TAGS, "source of tags"),
+    (BucketSetting::LIFECYCLE, "source of lifecycle"),
+    (BucketSetting::CORS, "source of cors"),
+];
 
 impl Prefetch {
     pub fn versioning(bucket: &str) -> Prefetch {
@@ -20,14 +29,10 @@ impl Prefetch {
 
     /// What [`Txn::bucket_settings`] reads.
     pub fn bucket_settings(bucket: &str) -> Vec<Prefetch> {
-        let all = [
-            BucketSetting::VERSIONING,
-            BucketSetting::TAGS,
-            BucketSetting::LIFECYCLE,
-            BucketSetting::CORS,
-        ];
-        let all = all.map(|setting| Prefetch::bucket_setting(bucket, setting));
-        all.into_iter().chain([Prefetch::bucket(bucket)]).collect()
+        let all = SOURCE_ROWS.into_iter().flat_map(<[_; 2]>::from);
+        all.map(|row| Prefetch::bucket_setting(bucket, row))
+            .chain([Prefetch::bucket(bucket)])
+            .collect()
     }
 
     fn bucket_setting(bucket: &str, setting: &'static str) -> Prefetch {
@@ -68,7 +73,14 @@ impl Txn {
 
     pub async fn bucket_settings(&mut self, bucket: &str) -> Result<BucketSettings> {
         self.require_bucket(bucket).await?;
+        let mut sources = BTreeMap::new();
+        for (setting, row) in SOURCE_ROWS {
+            let source = self.value(Prefetch::bucket_setting(bucket, row)).await?;
+            sources.extend(source.map(|it| (setting.into(), it)));
+        }
         Ok(BucketSettings {
+            sources,
+            cluster: Some(self.fleet().cluster),
             versioning: self.versioning(bucket).await?,
             tags: self.bucket_setting(bucket, BucketSetting::TAGS).await?,
             lifecycle: self.bucket_setting(bucket, BucketSetting::LIFECYCLE).await?,
@@ -92,7 +104,8 @@ impl Txn {
             BucketSetting::Lifecycle(rules) => Rule::check_known_at(rules, self.fleet().version)?,
             BucketSetting::Tags(_) | BucketSetting::Cors(_) => {}
         }
-        self.apply(Outcome::BucketConfigured { bucket, setting }).await
+        let source = self.source_of_setting(name, &setting).await?;
+        self.apply(Outcome::BucketConfigured { bucket, setting, source }).await
     }
 
     pub(crate) fn store_bucket_setting(&mut self, bucket: &Bucket, setting: &BucketSetting) {
@@ -102,11 +115,26 @@ impl Txn {
             BucketSetting::Lifecycle(rules) => encode(rules),
             BucketSetting::Cors(rules) => encode(rules),
         };
+        self.store_setting_row(bucket, setting.name(), body);
+    }
+
+    pub(crate) fn store_setting_source(
+        &mut self,
+        bucket: &Bucket,
+        name: &str,
+        source: &SettingSource,
+    ) {
+        for (_, row) in SOURCE_ROWS.into_iter().filter(|it| it.0 == name) {
+            self.store_setting_row(bucket, row, encode(source));
+        }
+    }
+
+    fn store_setting_row(&mut self, bucket: &Bucket, row: &'static str, body: Vec<u8>) {
         self.db.write(sql!(
             "INSERT INTO bucket_settings VALUES ($1, $2, $3, $4) ON CONFLICT (bucket, setting)
              DO UPDATE SET created_ns = excluded.created_ns, body = excluded.body",
             bucket.name.as_bytes(),
-            setting.name(),
+            row,
             created_ns(bucket),
             body,
         ));

@@ -58,6 +58,8 @@ impl Txn {
             bucket_created: None,
             holder: None,
             is_copy: false,
+            mirror: self.mirror_edit(),
+            displaced: None,
         }
     }
 
@@ -97,6 +99,7 @@ impl Txn {
                 (_, Some(name)) => self.bucket(name).await?,
                 (_, None) => None,
             };
+            event.displaced = self.displaced_by(outcome, event).await?;
             event.bucket_created = bucket.map(|it| it.created.into());
         }
         Ok(events)
@@ -165,7 +168,7 @@ impl Txn {
                 let command = Some(attributes.lock.to_string());
                 Some(Event { command, ..self.event_of_object(EventKind::Lock, name, object) })
             }
-            Outcome::BucketConfigured { bucket, setting } => {
+            Outcome::BucketConfigured { bucket, setting, .. } => {
                 let (bucket, command) = (Some(bucket.name.clone()), Some(setting.to_string()));
                 Some(Event { bucket, command, ..self.event(EventKind::ConfigureBucket) })
             }

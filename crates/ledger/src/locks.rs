@@ -143,7 +143,9 @@ impl Txn {
         let was = attributes.lock;
         let lock = match change {
             VersionChange::Tags(tags) => {
-                self.apply(Outcome::Tagged { name, version: object.version(), tags }).await?;
+                let (version, provenance) =
+                    (object.version(), self.provenance_after_tagging(&object));
+                self.apply(Outcome::Tagged { name, version, tags, provenance }).await?;
                 return Ok(shown);
             }
             VersionChange::LegalHold(is_on) => ObjectLock { legal_hold: Some(is_on), ..was },

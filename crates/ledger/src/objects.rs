@@ -149,7 +149,7 @@ impl Txn {
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
         let object = object.after(last.as_ref(), self.effect_date(), self.actor_name());
         let object = object.charged_to(self.paying_group(name)).arriving(self.time_of_arrival());
-        Ok(object.into_version_after(newest, is_versioned))
+        Ok(self.with_provenance(object.into_version_after(newest, is_versioned)))
     }
 
     /// For what becomes current now.
@@ -214,7 +214,8 @@ impl Txn {
         let (versioning, newest) =
             (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
         let marker = (versioning != Versioning::Off)
-            .then(|| DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled()));
+            .then(|| DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled()))
+            .map(|it| self.marker_with_provenance(it));
         let removal = self.covering(name, Reason::Deleted, None).await?;
         let removal = removal.map(|it| Removal { is_expiry, ..it });
         self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;

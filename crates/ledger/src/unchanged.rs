@@ -28,7 +28,7 @@ impl Txn {
                 && let Some((object, Attributes { tags, .. })) = self.object(name).await?
             {
                 let (name, version) = (name.clone(), object.version());
-                self.record(Outcome::Tagged { name, version, tags });
+                self.record(Outcome::Tagged { name, version, tags, provenance: None });
             }
         }
         Ok(())

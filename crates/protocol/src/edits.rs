@@ -267,6 +267,9 @@ pub enum Outcome {
     BucketConfigured {
         bucket: Bucket,
         setting: BucketSetting,
+        /// With none the setting keeps its own. From version 14.
+        #[serde(default)]
+        source: Option<crate::mirrored::SettingSource>,
     },
     VersionRemoved {
         name: Name,
@@ -279,6 +282,9 @@ pub enum Outcome {
         name: Name,
         version: VersionId,
         tags: Tags,
+        /// The version's from now on. From version 14.
+        #[serde(default)]
+        provenance: Option<crate::mirrored::Provenance>,
     },
     /// It has the whole version, and so brings back one that another history has removed.
     Locked {

@@ -15,6 +15,7 @@ use crate::{
     edits::RowId,
     fixity::Date,
     fsck::{CancelFsck, FsckScope, StartFsck},
+    mirrored::{Displaced, MirrorEdit},
     rights::{EditToken, SetGroup},
     sign_on::{SetIssuer, SignIn},
     to_coordinator::{Advance, ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
@@ -60,6 +61,12 @@ pub struct Event {
     /// A put that has sent no bytes, as with a copy, a rename or new metadata. False before version 13.
     #[serde(default)]
     pub is_copy: bool,
+    /// If a mirror has made the edit. From version 14.
+    #[serde(default)]
+    pub mirror: Option<MirrorEdit>,
+    /// From version 14.
+    #[serde(default)]
+    pub displaced: Option<Box<Displaced>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -98,6 +105,9 @@ pub enum EventKind {
 pub struct RequestSource {
     pub id: RequestId,
     pub address: Option<IpAddr>,
+    /// If it is a mirror's.
+    #[serde(default)]
+    pub mirror: Option<MirrorEdit>,
 }
 
 impl EventCursor {

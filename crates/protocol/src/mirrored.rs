@@ -3,15 +3,21 @@
 //! Tokens and groups keep their revisions, and the first site's revocations come too. So they merge as two
 //! histories do in a rebuild: a right that either site has taken away stays away, in whatever order they come.
 
+mod provenance;
+mod settings;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::{
+    provenance::{Displaced, EditSource, Lineage, MirrorEdit, Provenance, tags_digest},
+    settings::{Following, SettingSource},
+};
 use crate::{
     Access, Grant, Permit, Revision, Right, Role, TokenHash,
     access::revision_of,
-    catalog::{BucketSetting, BucketSettings, Rule, Versioning},
     encoding::encode,
     fixity::Date,
     rights::{Group, new_revision, takes_anything_away},
@@ -64,7 +70,7 @@ impl MirrorAccess {
     const BYTES: usize = 32 << 10;
 }
 
-/// A [`MirrorAccess`] or a [`BucketSettings`], for another cluster.
+/// A [`MirrorAccess`] or a [`BucketSettings`](crate::catalog::BucketSettings), for another cluster.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Parcel {
@@ -77,6 +83,9 @@ pub struct Taken {
     pub changes: u64,
     /// What was not taken, and why.
     pub left_out: Vec<String>,
+    /// Differences that a site is meant to choose for itself.
+    #[serde(default)]
+    pub notes: Vec<String>,
 }
 
 /// Whoever has broken into the first site must not come to run the second.
@@ -89,9 +98,13 @@ impl Access {
     pub fn for_mirror(&self, now: Date) -> Vec<MirrorAccess> {
         let revoked = self.revoked.iter().map(|&token| Mirrored::Revoked { token });
         let groups = self.groups.iter().filter(|it| !runs_the_cluster(&it.1.permits));
+        let open = Some(groups.clone().map(|it| it.1.revision).collect());
         let groups =
             groups.map(|(name, it)| Mirrored::Group { name: name.clone(), group: it.clone() });
-        let issuer = self.issuer().cloned().map(|issuer| Mirrored::Issuer { issuer });
+        let issuer = self
+            .issuer()
+            .cloned()
+            .map(|it| Mirrored::Issuer { issuer: Issuer { groups: open, ..it } });
         let tokens =
             self.tokens.iter().filter(|it| !self.is_run_by(it.1) && !it.1.has_expired(now));
         let tokens = tokens.map(|(&token, grant)| {
@@ -137,7 +150,10 @@ impl Access {
                 known => Ok(known != Some(group)),
             },
             Mirrored::Issuer { issuer } => match &self.issuer {
-                known if self.has_revoked(issuer.revision) || known.as_ref() == Some(issuer) => {
+                known
+                    if self.has_revoked(issuer.revision)
+                        || *known == Some(self.arriving(issuer.clone())) =>
+                {
                     Ok(false)
                 }
                 Some(own) if is_other(own.revision, issuer.revision) => {
@@ -149,6 +165,16 @@ impl Access {
                 _ => Ok(true),
             },
             Mirrored::Token { token, grant, groups } => self.is_new_grant(*token, grant, groups),
+        }
+    }
+
+    /// The way back must not limit the first site's issuer to the second's groups.
+    fn arriving(&self, issuer: Issuer) -> Issuer {
+        match self.issuer.as_ref().filter(|it| it.revision == issuer.revision) {
+            Some(own) if own.groups.is_none() || issuer.groups.is_none() => {
+                Issuer { groups: own.groups.clone(), ..issuer }
+            }
+            _ => issuer,
         }
     }
 
@@ -218,7 +244,7 @@ impl Access {
             _ if self.is_news_from_mirror(&entry) != Ok(true) => {}
             Mirrored::Revoked { token } => self.replay_revocation(token),
             Mirrored::Group { name, group } => self.replay_group(name, Some(group)),
-            Mirrored::Issuer { issuer } => self.replay_issuer(Some(issuer)),
+            Mirrored::Issuer { issuer } => self.replay_issuer(Some(self.arriving(issuer))),
             Mirrored::Token { token, grant, .. } => match self.rival_of(token, &grant).cloned() {
                 Some(own) => self.take_all_from(token, own, &grant),
                 None => self.replay_grant(token, *grant),
@@ -238,46 +264,13 @@ impl Access {
     }
 }
 
-impl BucketSettings {
-    /// What a copy with these settings has to change, to have the original's.
-    ///
-    /// Its rules come disabled, since one that the original has just withdrawn would remove what that keeps.
-    /// It keeps any default retention that it has, and any rules that differ only in being enabled.
-    pub fn changes_to_follow(&self, original: BucketSettings) -> Vec<BucketSetting> {
-        let disabled = |rules: &[Rule]| {
-            Vec::from_iter(rules.iter().map(|it| Rule { is_enabled: false, ..it.clone() }))
-        };
-        let (mut changes, rules) = (vec![], disabled(&original.lifecycle));
-        if original.versioning != Versioning::Off && !self.versioning.is_enabled() {
-            changes.push(BucketSetting::Versioning(Versioning::Enabled));
-        }
-        let has_default = matches!(self.versioning, Versioning::Locking(Some(_)));
-        if original.versioning.has_lock() && original.versioning != self.versioning && !has_default
-        {
-            changes.push(BucketSetting::Versioning(original.versioning));
-        }
-        let is_withdrawn = |(own, theirs): (&Rule, &Rule)| own.is_enabled && !theirs.is_enabled;
-        if encode(&rules) != encode(&disabled(&self.lifecycle))
-            || self.lifecycle.iter().zip(&original.lifecycle).any(is_withdrawn)
-        {
-            changes.push(BucketSetting::Lifecycle(rules));
-        }
-        if encode(&original.cors) != encode(&self.cors) {
-            changes.push(BucketSetting::Cors(original.cors));
-        }
-        if original.tags != self.tags {
-            changes.push(BucketSetting::Tags(original.tags));
-        }
-        changes
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::{
         EventCursor,
         rights::{EditToken, SetGroup, TokenChange},
+        sign_on::{IssuerSettings, SetIssuer, SignIn},
     };
 
     fn grant(site: &mut Access, secret: &str, name: &str, role: Role, groups: &[&str]) {
@@ -355,6 +348,45 @@ mod tests {
             mirror(&first, &mut second);
             assert_eq!(second, settled);
         }
+    }
+
+    #[test]
+    fn the_first_sites_issuer_names_only_the_first_sites_groups() {
+        let (mut first, mut second) = (Access::default(), Access::default());
+        let settings = IssuerSettings {
+            url: "https://id.example.com".into(),
+            client_id: "archive".into(),
+            groups_claim: "groups".into(),
+            name_claim: "name".into(),
+            scopes: vec![],
+            session_seconds: 60,
+            authorities: None,
+        };
+        first.set_issuer(SetIssuer { settings: Some(settings) }).unwrap();
+        allow(&mut first, "show", "read:reels");
+        allow(&mut second, "vault", "write:vault");
+        let named = |site: &Access| {
+            let (issuer, groups) = (
+                site.issuer().unwrap().revision,
+                ["late", "show", "vault"].map(String::from).into(),
+            );
+            let proof = SignIn {
+                issuer,
+                subject: "eve".into(),
+                name: "eve".into(),
+                groups,
+                proved_at: Date(0),
+            };
+            Vec::from_iter(site.groups_in(&proof))
+        };
+        mirror(&first, &mut second);
+        assert_eq!(named(&second), ["show"]);
+        let own = first.issuer.clone();
+        mirror(&Access { groups: first.groups.clone(), ..second.clone() }, &mut first);
+        assert_eq!(first.issuer, own);
+        allow(&mut first, "late", "read:reels");
+        mirror(&first, &mut second);
+        assert_eq!(named(&second), ["late", "show"]);
     }
 
     #[test]

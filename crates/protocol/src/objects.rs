@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    CommitNumber, ContentId, VersionId,
+    ClusterId, CommitNumber, ContentId, VersionId,
     catalog::{Attributes, Object},
     fixity::Date,
+    mirrored::Lineage,
 };
 
 /// Names a key, percent-encoded. The request is refused if that has been edited after its `Shardtide-Since`.
@@ -27,9 +28,17 @@ pub struct BucketDetails {
     pub generation: String,
     /// Some blob of the cluster's may be unreadable, in this bucket or not.
     pub may_have_losses: bool,
+    /// It records where a mirror's edits came from, as any cluster does from version 14.
+    #[serde(default)]
+    pub keeps_provenance: bool,
 }
 
 impl BucketDetails {
+    /// A generation begins with that.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.generation.split('-').next()?.parse().ok()
+    }
+
     /// The ledger's last rebuild, or zero, and when the bucket was made. A generation ends with those.
     pub fn rebuild_and_creation(&self) -> Option<(CommitNumber, Date)> {
         let mut numbers = self.generation.rsplit('-').map(|it| u64::from_str_radix(it, 16).ok());
@@ -187,6 +196,9 @@ pub struct KeyVersion {
     pub is_null: bool,
     /// Null for a delete marker.
     pub object: Option<ObjectDetails>,
+    /// Where it came from, for a mirror. Release 0.3.0 doesn't say.
+    #[serde(default)]
+    pub lineage: Option<Lineage>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]

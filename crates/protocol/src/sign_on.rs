@@ -58,6 +58,9 @@ pub struct Issuer {
     pub settings: IssuerSettings,
     /// To revoke it ends every session.
     pub revision: Revision,
+    /// If a mirror brought it: the first site's groups, which are all that it may name. From version 14.
+    #[serde(default)]
+    pub groups: Option<BTreeSet<Revision>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,7 +152,7 @@ impl Access {
             self.revoked.extend(self.issuer.as_ref().map(|it| it.revision));
         }
         let revision = revision.unwrap_or_else(new_revision);
-        self.issuer = settings.map(|settings| Issuer { settings, revision });
+        self.issuer = settings.map(|settings| Issuer { settings, revision, groups: None });
         Ok(())
     }
 
@@ -175,9 +178,17 @@ impl Access {
         Ok(TokenHash::of_person(&issuer.settings.url, &proof.subject))
     }
 
-    /// Those that it names, as far as the cluster has them.
+    /// Those that it names, as far as the cluster has them. Another site's issuer puts nobody in this one's own.
     pub fn groups_in(&self, proof: &SignIn) -> BTreeSet<String> {
-        proof.groups.iter().filter(|&it| self.groups.contains_key(it)).cloned().collect()
+        let open = self.issuer.as_ref().and_then(|it| it.groups.as_ref());
+        let known = self.person_of(proof).ok().and_then(|it| self.tokens.get(&it));
+        let may_name = |name: &&String| {
+            self.groups.get(*name).is_some_and(|group| {
+                open.is_none_or(|it| it.contains(&group.revision))
+                    || known.is_some_and(|it| it.groups.contains(name))
+            })
+        };
+        proof.groups.iter().filter(may_name).cloned().collect()
     }
 
     /// Whether it would change its person's entry. An older proof doesn't, which may still be valid for an hour.

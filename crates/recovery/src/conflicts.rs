@@ -123,7 +123,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         Outcome::Unchanged { subject: catalog::Subject::Bucket { name } } => {
             (Whole::Bucket(name.clone()), Some(Part::Existence))
         }
-        Outcome::BucketConfigured { bucket, setting } => {
+        Outcome::BucketConfigured { bucket, setting, .. } => {
             (Whole::Bucket(bucket.name.clone()), Some(Part::Setting(setting.name())))
         }
         Outcome::Named { name, .. }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use protocol::{
     Cause,
     catalog::{CatalogError, Since},
+    mirrored::MirrorEdit,
     report::Status,
 };
 use reqwest::{
@@ -99,6 +100,7 @@ impl Api {
                 progress: Progress::default(),
                 last_stamp: Arc::default(),
                 as_of: None,
+                mirror: None,
                 tries: Tries::new().into(),
             })
         };
@@ -140,6 +142,13 @@ impl Api {
         let (as_of, mut api) = (self.attempt(async |to| to.stamp().await).await?, self.clone());
         api.gateways.iter_mut().for_each(|it| it.as_of = Some((as_of, Instant::now())));
         Ok(api)
+    }
+
+    /// For the edits of a mirror, which say what they copy.
+    pub fn for_mirror(&self, edit: MirrorEdit) -> Api {
+        let mut api = self.clone();
+        api.gateways.iter_mut().for_each(|it| it.mirror = Some(edit));
+        api
     }
 
     /// Sends each request once, to one gateway, so that an operator hears at once of an outage.
@@ -292,6 +301,7 @@ pub struct Gateway {
     last_stamp: Arc<tokio::sync::Mutex<LastStamp>>,
     /// The stamp of all its edits, if they don't each get their own, and when it came.
     as_of: Option<(Since, Instant)>,
+    mirror: Option<MirrorEdit>,
     /// Of the edit that its work belongs to.
     tries: Arc<Tries>,
 }
@@ -326,6 +336,10 @@ impl Gateway {
         if !is_edit {
             return success(exchange(request).await?).await;
         }
+        let request = self
+            .mirror
+            .iter()
+            .fold(request, |request, edit| request.header(MirrorEdit::HEADER, edit.to_string()));
         let stamp = match self.as_of {
             Some((stamp, came)) if came.elapsed() < STAMP_IS_RECENT_FOR => stamp,
             _ => self.stamp().await?,

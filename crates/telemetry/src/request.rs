@@ -18,6 +18,7 @@ use protocol::{
     events::RequestSource,
     fixity::Date,
     links::LinkUse,
+    mirrored::MirrorEdit,
 };
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
@@ -115,7 +116,7 @@ impl RequestContext {
         let span = tracing::error_span!("request", %id, %method, %path);
         RequestContext {
             id: id.to_string().into(),
-            source: RequestSource { id, address: None },
+            source: RequestSource { id, address: None, mirror: None },
             span,
             token: Arc::default(),
             token_name: Arc::default(),
@@ -136,6 +137,10 @@ impl RequestContext {
 
     pub fn with_address(self, address: Option<IpAddr>) -> RequestContext {
         RequestContext { source: RequestSource { address, ..self.source }, ..self }
+    }
+
+    pub fn with_mirror(self, mirror: Option<MirrorEdit>) -> RequestContext {
+        RequestContext { source: RequestSource { mirror, ..self.source }, ..self }
     }
 
     pub fn source(&self) -> RequestSource {

@@ -90,7 +90,7 @@ async fn admit(
     proof: Proof,
     most_seconds: Option<u64>,
 ) -> Result<SignedIn, Problem> {
-    let (client, Issuer { settings, revision }) = (&gateway.client, issuer_of(gateway).await?);
+    let (client, Issuer { settings, revision, .. }) = (&gateway.client, issuer_of(gateway).await?);
     client.dates().check_compared_for_read()?;
     let (id_token, nonce) = match proof {
         Proof::IdToken(id_token) => (id_token, None),

@@ -130,7 +130,9 @@ impl Txn {
                 self.spare_null_version(name, replaced).await?;
             }
             Outcome::BucketMade { bucket } => self.hand_settings_to(bucket).await?,
-            Outcome::BucketConfigured { bucket, setting: BucketSetting::Versioning(new) } => {
+            Outcome::BucketConfigured {
+                bucket, setting: BucketSetting::Versioning(new), ..
+            } => {
                 if self.versioning(&bucket.name).await?.has_lock() && !new.has_lock() {
                     return Ok(None);
                 }
@@ -169,7 +171,7 @@ impl Txn {
         let Some(old) = self.bucket(&new.name).await?.filter(|it| it.created != new.created) else {
             return Ok(());
         };
-        let BucketSettings { mut versioning, tags, lifecycle, cors } =
+        let BucketSettings { mut versioning, tags, lifecycle, cors, .. } =
             self.bucket_settings(&new.name).await?;
         let mut others = vec![
             BucketSetting::Tags(tags),

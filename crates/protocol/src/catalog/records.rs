@@ -77,6 +77,9 @@ pub struct Named {
     /// The ledger's time that goes with `at`. From version 13.
     #[serde(default)]
     pub arrived: Option<Duration>,
+    /// See [`Object::provenance`]. From version 14.
+    #[serde(default)]
+    pub provenance: Option<Box<crate::mirrored::Provenance>>,
 }
 
 impl Named {
@@ -95,6 +98,7 @@ impl Named {
             came_by,
             group: None,
             arrived: None,
+            provenance: None,
         }
     }
 }
@@ -134,7 +138,7 @@ impl Object {
         Clocks { date, ledger: ledger.unwrap_or_default() }
     }
 
-    pub(super) fn named_mut(&mut self) -> &mut Named {
+    pub(crate) fn named_mut(&mut self) -> &mut Named {
         let implied = Named::new(self.written_at(), self.version());
         self.named.get_or_insert(implied)
     }

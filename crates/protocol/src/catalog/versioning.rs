@@ -11,7 +11,11 @@ use super::{
     Answer, Attributes, Bucket, CatalogError, CorsRule, DefaultRetention, LockRetention, Name,
     Object, Rule, Walk,
 };
-use crate::{VersionId, fixity::Date};
+use crate::{
+    ClusterId, VersionId,
+    fixity::Date,
+    mirrored::{EditSource, SettingSource},
+};
 
 pub type Tags = BTreeMap<String, String>;
 
@@ -45,11 +49,14 @@ pub struct DeleteMarker {
     pub id: VersionId,
     pub is_null: bool,
     pub at: Date,
+    /// If a mirror wrote it. From version 14.
+    #[serde(default)]
+    pub copy_of: Option<EditSource>,
 }
 
 impl DeleteMarker {
     pub fn after(last: Option<VersionId>, now: SystemTime, is_null: bool) -> DeleteMarker {
-        DeleteMarker { id: VersionId::after(last, now), is_null, at: now.into() }
+        DeleteMarker { id: VersionId::after(last, now), is_null, at: now.into(), copy_of: None }
     }
 
     pub fn name(&self) -> VersionName {
@@ -216,6 +223,12 @@ pub struct BucketSettings {
     pub tags: Tags,
     pub lifecycle: Vec<Rule>,
     pub cors: Vec<CorsRule>,
+    /// By the settings' names. From version 14.
+    #[serde(default)]
+    pub sources: BTreeMap<String, SettingSource>,
+    /// Whose they are.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,228 +1,347 @@
-//! Keeping a plan from undoing what the original has never seen.
+//! Whether a plan would undo an edit at the copy that the original has never seen.
 //!
-//! A value of the copy is replaced, covered or removed only if the original has it, or has moved on from it.
-//! That protects an editor's work at the second site, and a value that the original has lost in a restore.
-//! Nor is anything added again that has been deleted at the copy since the original saved it.
-//! Whatever can't be shown, as when events have expired, counts as a conflict (journal/mirror-conflicts.md).
+//! It goes by [where each version came from](protocol::mirrored::Provenance), and by the events that say what
+//! became of it. Whatever can't be shown counts as a conflict (journal/mirror-provenance.md).
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
-use protocol::{
-    ContentId, Grant, VersionId,
-    catalog::Tags,
-    events::{Event, EventKind},
-    fixity::Date,
-    objects::{KeyVersion, ObjectDetails},
-};
+use protocol::{ClusterId, EventCursor, VersionId, fixity::Date, objects::KeyVersion};
 
 use super::{
-    checkpoint,
-    past::{Past, Source, Subject},
-    sites::{Buckets, Sites},
+    edits::{Author, Dated, Edit, Fate, Value, Writer},
+    plan::Step,
 };
 
-const CURE: &str = "mirror it back, or give --overwrite";
-
-/// Any date will do.
-const EVER: Date = Date(0);
-
-pub struct Conflicts {
-    /// The tokens with which mirrors on this machine have written to the copy.
-    own_tokens: BTreeSet<String>,
-    /// When a key of the original last moved on from some bytes, or saved them again.
-    displaced: Past<Date>,
-    /// The bytes that have been tagged under a key of the original.
-    tagged: Past<()>,
-    /// Who put each version of the copy, and who last tagged it.
-    writers: Past<Option<String>>,
-    taggers: Past<Option<String>>,
-    /// How a key of the copy last lost some bytes, or a delete marker.
-    removals: Past<Removal>,
-    /// When the copy's bucket was made.
-    created: Date,
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Conflict {
+    #[error(
+        "the copy has a value that the original is not known to have had; mirror it back, or give --overwrite"
+    )]
+    Value,
+    #[error(
+        "the copy has tags that the original is not known to have had; mirror them back, or give --overwrite"
+    )]
+    Tags,
+    #[error(
+        "it has been deleted at the copy since the original saved it; mirror that back with --delete, or give --overwrite"
+    )]
+    Deleted,
+    #[error(
+        "an older version has been brought back at the copy; mirror that back with --delete, or give --overwrite"
+    )]
+    Uncovered,
+    #[error(
+        "the copy lacks it, and its events are too recent to show whether it was deleted there; give --overwrite to copy it"
+    )]
+    TooOld,
 }
 
-#[derive(Clone)]
-struct Removal {
-    at: Date,
-    by: Option<String>,
-    is_overwrite: bool,
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Safe,
+    /// It needs a plan without these versions of the original. They came from the copy, which has moved on.
+    Skip(BTreeSet<VersionId>),
+    /// It needs a plan that leaves the copy these, which the original has never had.
+    Keep(BTreeSet<VersionId>),
+    Conflict(Conflict),
 }
 
-impl Removal {
-    /// A lifecycle rule's is [no editor's work](super::expired).
-    fn of(key: &str, event: &Event) -> Option<(Subject, Removal)> {
-        let (id, is_overwrite) = match event.what {
-            EventKind::DeleteVersion => (event.id, false),
-            EventKind::Delete => (Some(event.id?), false),
-            _ => (Some(event.replaced?), true),
-        };
-        let by = Some(event.by.clone()?);
-        Some((Subject::of(key, id), Removal { at: event.at, by, is_overwrite }))
+/// What is known of one key at one site. The oldest come first.
+pub struct Site<'a> {
+    peer: ClusterId,
+    versions: Vec<Value>,
+    edits: &'a [Edit],
+    /// It has no earlier events.
+    is_whole: bool,
+}
+
+/// What the verdict needs to know of the copy's bucket.
+#[derive(Clone, Copy)]
+pub struct CopysBucket {
+    pub keeps_versions: bool,
+    /// Its events reach back to this.
+    pub remembers_since: Date,
+}
+
+/// More of the original's events can only lift a conflict, or shorten what is kept.
+pub fn judge(
+    steps: &[Step],
+    (original, copy): (&Site, &Site),
+    bucket: CopysBucket,
+    null_version: Option<VersionId>,
+) -> Verdict {
+    let key = Key { original, copy, seen: original.seen() };
+    let added = steps.iter().filter_map(|it| match it {
+        Step::Copy(it) | Step::Delete(Some(it)) => Some(Value::of(it, original.peer)),
+        _ => None,
+    });
+    let added = Vec::from_iter(added);
+    let echoes =
+        BTreeSet::from_iter(added.iter().filter(|it| key.is_echo(it)).map(|it| it.version));
+    if !echoes.is_empty() {
+        return Verdict::Skip(echoes);
     }
+    let removed = steps.iter().filter_map(|it| match it {
+        Step::DeleteVersion(it) => copy.version(*it),
+        _ => None,
+    });
+    let removed = Vec::from_iter(removed);
+    let kept = removed.iter().filter(|it| key.check_displacing(it).is_err());
+    let kept = BTreeSet::from_iter(kept.map(|it| it.version));
+    if !kept.is_empty() {
+        return Verdict::Keep(kept);
+    }
+    let covers = steps.iter().any(|it| matches!(it, Step::Copy(_) | Step::Delete(_)));
+    let latest = copy.versions.last();
+    let check = || {
+        for step in steps {
+            if let Step::Tag { twin, original: new, .. } = step {
+                let twin = copy.version(*twin).expect("the plan is for these versions");
+                key.check_tags(twin, Some(&Value::of(new, original.peer)))?;
+            }
+        }
+        let replaced =
+            null_version.filter(|_| !bucket.keeps_versions).and_then(|it| copy.version(it));
+        for value in latest.into_iter().chain(replaced).filter(|it| covers && it.bytes.is_some()) {
+            key.check_displacing(value)?;
+        }
+        if covers || latest.zip(removed.last()).is_some_and(|it| it.0.version == it.1.version) {
+            key.check_removals(added.iter().any(|it| it.bytes.is_some()))?;
+        }
+        added.iter().try_for_each(|it| key.check_adding(it, bucket.remembers_since))
+    };
+    check().map_or_else(Verdict::Conflict, |()| Verdict::Safe)
 }
 
-impl Conflicts {
-    pub async fn new(sites: &Sites<'_>, buckets: &Buckets) -> Result<Conflicts> {
-        let created = buckets.copy.rebuild_and_creation().map(|(_, created)| created);
-        let path = checkpoint::path_for(&("tokens", &sites.bucket.name, created));
-        let mut own_tokens: BTreeSet<String> = checkpoint::load(&path).unwrap_or_default();
-        // Without the file, a mirror with a later token only doubts more.
-        if own_tokens.insert(sites.to.get::<Grant>("/v1/whoami").await?.name)
-            && let Err(error) = checkpoint::save(&own_tokens, &path)
-        {
-            eprintln!("{error:#}");
-        }
-        Ok(Conflicts {
-            own_tokens,
-            displaced: Past::new(|key, it| {
-                use EventKind::{Delete, DeleteVersion, EarlierPut};
-                // An upload that is saved under a later one has been displaced from the start.
-                let is_own = matches!(it.what, Delete | DeleteVersion | EarlierPut);
-                Some((Subject::of(key, if is_own { it.id } else { it.replaced }?), it.at))
-            }),
-            tagged: Past::new(|key, it| {
-                Some((Subject::of(key, it.id.filter(|_| it.what == EventKind::Tag)?), ()))
-            }),
-            writers: Past::new(|key, it| {
-                let version = it.version.filter(|_| it.what == EventKind::Put)?;
-                Some((Subject::of(key, version), it.by.clone()))
-            }),
-            taggers: Past::new(|key, it| {
-                let version = it.version.filter(|_| it.what == EventKind::Tag)?;
-                Some((Subject::of(key, version), it.by.clone()))
-            }),
-            removals: Past::new(Removal::of),
-            created: created.unwrap_or(EVER),
+impl<'a> Site<'a> {
+    pub fn new(
+        versions: &[KeyVersion],
+        edits: &'a [Edit],
+        is_whole: bool,
+        peer: ClusterId,
+    ) -> Site<'a> {
+        let undeleted = BTreeSet::from_iter(edits.iter().filter_map(|it| it.undeleted));
+        let value = |version| match Value::of(version, peer) {
+            // Release 0.3.0 tells of that only in its events.
+            it @ Value { date: Dated::Written(date), .. } if undeleted.contains(&it.version) => {
+                Value { date: Dated::Undeleted(date), ..it }
+            }
+            it => it,
+        };
+        Site { peer, versions: versions.iter().map(value).collect(), edits, is_whole }
+    }
+
+    fn version(&self, id: VersionId) -> Option<&Value> {
+        Some(&self.versions[self.versions.binary_search_by_key(&id, |it| it.version).ok()?])
+    }
+
+    fn shown(&self) -> Option<&Value> {
+        self.versions.last().filter(|it| it.bytes.is_some())
+    }
+
+    /// It has taken in all the other site's edits of the key up to this.
+    fn seen(&self) -> Option<EventCursor> {
+        self.edits
+            .iter()
+            .filter_map(|it| if let Author::Peer(it) = it.author { it } else { None })
+            .max()
+    }
+
+    fn twins(&self, of: &Value) -> impl Iterator<Item = &Value> {
+        self.versions.iter().filter(move |it| it.stands_for(of))
+    }
+
+    fn has(&self, value: &Value) -> bool {
+        self.twins(value).next().is_some()
+    }
+
+    /// The newest first.
+    fn displacements(&self) -> impl Iterator<Item = (&Edit, Fate, &Value)> {
+        let all = self.edits.iter().rev();
+        all.filter_map(|edit| edit.displaced.as_ref().map(|(fate, value)| (edit, *fate, value)))
+    }
+
+    /// Those of a value that the other site has, but for its tagging.
+    fn endings(&self, of: &Value) -> impl Iterator<Item = (&Edit, Fate, &Value)> {
+        self.displacements().filter(move |&(edit, fate, value)| {
+            // An overwrite before version 14 names only bytes. They may be those of a version that it covered.
+            let is_of_another = || match value.date {
+                Dated::Before(end) if edit.covers && fate == Fate::Overwritten => self
+                    .versions
+                    .iter()
+                    .any(|it| it.bytes == value.bytes && Date::from(it.version.made()) < end),
+                _ => false,
+            };
+            fate != Fate::Retagged && value.stands_for(of) && !is_of_another()
         })
     }
 
-    /// For when the copy is in step. Tags are few, and take the longest search.
-    pub fn free_memory(&mut self) {
-        self.displaced.forget();
-        self.writers.forget();
-        self.removals.forget();
+    fn never_had(&self, value: &Value) -> bool {
+        self.is_whole
+            && value.writer != Writer::Peer
+            && !self.has(value)
+            && self.endings(value).next().is_none()
+    }
+}
+
+struct Key<'a> {
+    original: &'a Site<'a>,
+    copy: &'a Site<'a>,
+    seen: Option<EventCursor>,
+}
+
+impl Key<'_> {
+    fn is_seen(&self, copys: &Edit) -> bool {
+        Some(copys.cursor) <= self.seen
     }
 
-    /// For a version of the original that the copy is to get. With no bytes it is a delete marker.
-    pub async fn check_addition(
-        &self,
-        sites: &Sites<'_>,
-        key: &str,
-        version: VersionId,
-        id: Option<ContentId>,
-    ) -> Result<()> {
-        let since = made(version).max(self.created);
-        let removal = self.removals.last(sites.copy(), Subject::of(key, id), since).await?;
-        let Some(removal) = removal.filter(|it| it.at > since) else { return Ok(()) };
-        // A mirror's deletion may come late, but only of what the original has once deleted too.
-        let is_a_mirrors = self.is_own(&removal.by)
-            && match id.filter(|_| !removal.is_overwrite) {
-                Some(id) => self.was_ever_displaced(sites, key, id).await?,
-                None => true,
-            };
-        ensure!(
-            is_a_mirrors,
-            "it has been deleted at the copy since the original saved it; \
-             mirror that back with --delete, or give --overwrite"
-        );
-        Ok(())
+    /// For a version of the original. The newest is never left out in silence.
+    fn is_echo(&self, value: &Value) -> bool {
+        let mut later =
+            self.original.versions.iter().filter(|it| it.version > value.version).peekable();
+        value.writer == Writer::Peer
+            && later.peek().is_some()
+            && (later.any(|it| it.id == value.id)
+                || !self.copy.has(value) && self.copy.endings(value).next().is_some())
     }
 
-    /// For a version of the copy that is to be replaced, covered or removed.
-    pub async fn check_value(
-        &self,
-        sites: &Sites<'_>,
-        original: &[KeyVersion],
-        version: &ObjectDetails,
-    ) -> Result<()> {
-        let ObjectDetails { summary, attributes, .. } = version;
-        let is_same = |it: &&ObjectDetails| {
-            (it.summary.id, &it.attributes.headers, &it.attributes.metadata)
-                == (summary.id, &attributes.headers, &attributes.metadata)
+    /// For a version of the copy that is to be covered, replaced or removed.
+    fn check_displacing(&self, value: &Value) -> Result<(), Conflict> {
+        // To have sent an object is not enough: a restore may have taken it from the original since.
+        let has_had = self.original.has(value)
+            || self.original.endings(value).any(|it| !it.0.is_peers())
+            || value.bytes.is_none() && value.writer == Writer::Peer;
+        has_had.then_some(()).ok_or(Conflict::Value)?;
+        value.bytes.map_or(Ok(()), |_| self.check_tags(value, None))
+    }
+
+    /// For a version of the copy that is to lose its tags, or to get those of `new`.
+    fn check_tags(&self, value: &Value, new: Option<&Value>) -> Result<(), Conflict> {
+        // Equal tags are not lost, whichever edits have set them.
+        let ended = self.original.endings(value).filter(|it| new.is_none() && !it.0.is_peers());
+        let mut present = self.original.twins(value).chain(new).chain(ended.map(|it| it.2));
+        let mut past = self.original.displacements().filter(|it| !it.0.is_peers()).map(|it| it.2);
+        let is_retagged_here = || {
+            self.copy
+                .displacements()
+                .any(|it| it.1 == Fate::Retagged && it.2.version == value.version)
         };
-        let current = original.last().and_then(|it| it.object.as_ref()).filter(is_same);
-        // With a later date, somebody may have gone back to it at the copy.
-        let mut all = original.iter().flat_map(|it| &it.object).filter(is_same);
-        if let Some(twin) =
-            current.or_else(|| all.rfind(|it| it.summary.modified >= summary.modified))
+        let has_had = present.any(|it| it.tags.digest == value.tags.digest)
+            || past.any(|had| match value.tags.writer {
+                _ if had.tags.id == value.tags.id
+                    && !had.is_from_old_event()
+                    && value.tags.writer != Writer::Unrecorded =>
+                {
+                    true
+                }
+                _ if !had.stands_for(value) => false,
+                Writer::Peer => true,
+                Writer::Other => false,
+                Writer::Unrecorded if had.is_from_old_event() => !is_retagged_here(),
+                Writer::Unrecorded => had.tags.digest == value.tags.digest,
+            });
+        has_had.then_some(()).ok_or(Conflict::Tags)
+    }
+
+    /// For a plan that changes what the key shows. Deletions and removals leave no version to check.
+    fn check_removals(&self, adds_object: bool) -> Result<(), Conflict> {
+        let last_mirrored =
+            self.copy.edits.iter().rfind(|it| it.is_peers() && it.covers).map(|it| it.cursor);
+        let mut unseen = self.copy.displacements().filter(|&(edit, fate, _)| {
+            edit.author == Author::Editor
+                && fate != Fate::Retagged
+                && Some(edit.cursor) > last_mirrored
+                && !self.is_seen(edit)
+        });
+        if let Some(shown) = self.copy.shown() {
+            let mut uncovering =
+                unseen.filter(|it| it.1 == Fate::Removed && it.2.version > shown.version);
+            return uncovering
+                .all(|it| self.is_removal_shared(it.2, shown))
+                .then_some(())
+                .ok_or(Conflict::Uncovered);
+        }
+        let will_show = adds_object || self.original.shown().is_some();
+        let is_shared = unseen.all(|it| it.2.bytes.is_none() || self.is_deletion_shared(it.2))
+            && self.under_editors_marker().all(|it| self.is_deletion_shared(it));
+        (is_shared || !will_show).then_some(()).ok_or(Conflict::Deleted)
+    }
+
+    /// The objects that the copy's newest marker hides, unless the original is known to agree. Its event may have expired.
+    fn under_editors_marker(&self) -> impl Iterator<Item = &Value> {
+        let newest_first = self.copy.versions.iter().rev();
+        let hidden =
+            newest_first.skip_while(|it| it.bytes.is_none()).take_while(|it| it.bytes.is_some());
+        let is_settled =
+            self.copy.versions.last().zip(hidden.clone().next()).is_none_or(|(marker, object)| {
+                let deletion = self
+                    .copy
+                    .displacements()
+                    .find(|it| it.1 == Fate::Deleted && it.2.version == object.version);
+                let is_echo = self.original.shown().is_some_and(|it| it.writer == Writer::Peer);
+                marker.writer == Writer::Peer
+                    || self.original.has(marker)
+                    || deletion.is_some_and(|(edit, ..)| {
+                        edit.author == Author::Rule && !is_echo || self.is_seen(edit)
+                    })
+            });
+        hidden.filter(move |_| !is_settled)
+    }
+
+    /// Whether the original has deleted the key too since it showed this object, or has never had that.
+    fn is_deletion_shared(&self, deleted: &Value) -> bool {
+        if self
+            .original
+            .shown()
+            .is_some_and(|it| it.stands_for(deleted) && !deleted.is_from_old_event())
         {
-            return self.check_tags(sites, version, &twin.attributes.tags).await;
+            return false;
         }
-        let (subject, written) = (Subject::of(&summary.key, summary.id), made(summary.version));
-        let has_moved_on = self.displaced.any(sites.original(), subject, written, |&at| at > written).await?
-                // A mirror may have written it late, and the two sites' clocks may differ.
-                || self.is_by_a_mirror(sites, &summary.key, summary.version).await?
-                    && self.was_ever_displaced(sites, &summary.key, summary.id).await?;
-        ensure!(has_moved_on, "the copy has a value that the original has not had since; {CURE}");
-        Ok(())
+        let last = self.original.displacements().find_map(|(_, fate, value)| match fate {
+            Fate::Deleted => Some(true),
+            Fate::Removed | Fate::Overwritten if value.stands_for(deleted) => {
+                Some(fate == Fate::Removed)
+            }
+            _ => None,
+        });
+        let mut above = self.original.versions.iter().skip_while(|it| !it.stands_for(deleted));
+        last.unwrap_or_else(|| {
+            above.any(|it| it.bytes.is_none()) || self.original.never_had(deleted)
+        })
     }
 
-    /// For a version of the copy that is to get these.
-    pub async fn check_tags(
-        &self,
-        sites: &Sites<'_>,
-        ObjectDetails { summary, attributes, .. }: &ObjectDetails,
-        new: &Tags,
-    ) -> Result<()> {
-        if attributes.tags == *new {
+    /// Whether the original has removed this too, which had covered what the copy shows, or has never had it.
+    fn is_removal_shared(&self, removed: &Value, shown: &Value) -> bool {
+        let is_removal = |fate| matches!(fate, Fate::Removed | Fate::Pruned);
+        if removed.bytes.is_some() {
+            let has_removed = self.original.endings(removed).any(|it| it.1 != Fate::Overwritten);
+            return has_removed && !self.original.has(removed) || self.original.never_had(removed);
+        }
+        // A marker from before version 14 can't be told from another, so the original's last word counts.
+        let last = self.original.displacements().find_map(|(_, fate, value)| match fate {
+            Fate::Deleted if value.stands_for(shown) => Some(false),
+            _ if is_removal(fate) && value.stands_for(removed) => Some(true),
+            _ => None,
+        });
+        self.original.endings(removed).any(|it| it.2.id == removed.id)
+            || last.unwrap_or_else(|| self.original.never_had(removed))
+    }
+
+    /// For a version of the original that the copy is to get.
+    fn check_adding(&self, value: &Value, remembers_since: Date) -> Result<(), Conflict> {
+        if self.copy.has(value) {
             return Ok(());
         }
-        let (key, version) = (&summary.key, summary.version);
-        let tagger =
-            self.taggers.last(sites.copy(), Subject::of(key, version), made(version)).await?;
-        // Otherwise it may lack a tag because somebody has removed that.
-        let only_adds = attributes.tags.iter().all(|(name, value)| new.get(name) == Some(value));
-        if only_adds && tagger.is_none() {
-            return Ok(());
+        let is_latest = self.original.versions.last().is_some_and(|it| it.version == value.version);
+        match self.copy.endings(value).next() {
+            None if Date::from(value.id.made()) < remembers_since => Err(Conflict::TooOld),
+            None => Ok(()),
+            Some((edit, ..)) if edit.is_peers() || is_latest && self.is_seen(edit) => Ok(()),
+            // The copy's own rule may come before the original's.
+            Some((edit, ..)) if edit.author == Author::Rule && value.writer != Writer::Peer => {
+                Ok(())
+            }
+            Some(_) => Err(Conflict::Deleted),
         }
-        // The event of another's tagging may have expired, so the original must have one.
-        let has_moved_on = tagger.is_none_or(|it| self.is_own(&it))
-            && (self
-                .tagged
-                .any(sites.original(), Subject::of(key, summary.id), EVER, |()| true)
-                .await?
-                || self.was_ever_displaced(sites, key, summary.id).await?);
-        ensure!(has_moved_on, "the copy has tags that the original has not had since; {CURE}");
-        Ok(())
-    }
-
-    async fn was_ever_displaced(
-        &self,
-        sites: &Sites<'_>,
-        key: &str,
-        id: ContentId,
-    ) -> Result<bool> {
-        self.displaced.any(sites.original(), Subject::of(key, id), EVER, |_| true).await
-    }
-
-    async fn is_by_a_mirror(
-        &self,
-        sites: &Sites<'_>,
-        key: &str,
-        version: VersionId,
-    ) -> Result<bool> {
-        let subject = Subject::of(key, version);
-        self.writers.any(sites.copy(), subject, made(version), |it| self.is_own(it)).await
-    }
-
-    fn is_own(&self, token: &Option<String>) -> bool {
-        token.as_ref().is_some_and(|it| self.own_tokens.contains(it))
-    }
-}
-
-/// When it was written there. Its date may be far older, after a copy or an undelete.
-fn made(version: VersionId) -> Date {
-    version.made().into()
-}
-
-impl Sites<'_> {
-    fn original(&self) -> Source<'_> {
-        Source { api: &self.from, bucket: self.bucket, prefix: self.prefix }
-    }
-
-    fn copy(&self) -> Source<'_> {
-        Source { api: &self.to, bucket: self.bucket, prefix: self.prefix }
     }
 }

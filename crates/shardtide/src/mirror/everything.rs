@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, HashSet},
+    mem,
     rc::Rc,
     time::Duration,
 };
@@ -22,7 +23,8 @@ use tokio::{
 use super::{
     POLL_EVERY, Troubles,
     meters::{Meters, uptime},
-    rounds::Mirror,
+    rounds::{Mirror, Place},
+    settings::copy_settings,
     sites::Sites,
 };
 use crate::{
@@ -42,8 +44,8 @@ const PAUSE_FOR_EACH: Duration = Duration::from_millis(100);
 /// For tokens, new buckets and settings.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
-/// A bucket has five settings to change at most.
-const MOST_CHANGES: usize = 10;
+/// Over all the buckets, in one run. Two buckets that swap files take three.
+const MOST_PASSES: usize = 6;
 
 pub struct Everything<'a> {
     pub from: Api,
@@ -67,6 +69,8 @@ struct AccessSoFar {
 struct Followed {
     meters: Meters,
     is_listed: Cell<bool>,
+    /// They conflict with the original's, so it is not in step.
+    has_own_settings: Cell<bool>,
 }
 
 impl Everything<'_> {
@@ -95,7 +99,7 @@ impl Everything<'_> {
             if so_far.taken.contains(&parcel) {
                 continue;
             }
-            let Taken { changes, left_out } =
+            let Taken { changes, left_out, .. } =
                 self.to.post(PATH, &parcel).await.context("the copy's tokens")?;
             self.meters.changes.inc_by(changes);
             so_far.taken.extend(left_out.is_empty().then_some(parcel));
@@ -106,46 +110,79 @@ impl Everything<'_> {
         Ok(())
     }
 
-    /// This comes before any object, which would otherwise lack the default retention.
-    async fn copy_settings(&self, bucket: &Bucket) -> Result<()> {
-        let path = format!("/v1/mirror/buckets/{}", bucket.name);
-        let parcel: Parcel = self.from.get(&path).await.context("the original")?;
-        bucket.make(&self.to, false).await.context("the copy")?;
-        for _ in 0..MOST_CHANGES {
-            let taken: Taken = self.to.post(&path, &parcel).await.context("the copy's settings")?;
-            self.meters.changes.inc_by(taken.changes);
-            if taken.changes == 0 {
-                break;
-            }
+    /// Fails on a conflict. It says each of the other differences once.
+    fn report(bucket: &Bucket, taken: Taken, said: &mut HashSet<String>) -> Result<()> {
+        for note in taken.notes.into_iter().filter(|it| said.insert(it.clone())) {
+            eprintln!("{}: {}", bucket.url(""), printable(note));
         }
+        ensure!(taken.left_out.is_empty(), printable(taken.left_out.join("; ")));
         Ok(())
     }
 
     fn mirror<'a>(&'a self, bucket: &'a Bucket, meters: &'a Meters) -> Mirror<'a> {
         let Everything { passes_deletions, overwrites, follow, ref window, output, .. } = *self;
-        let sites = Sites { from: self.from.clone(), to: self.to.clone(), bucket, prefix: "" };
+        let sites = Sites {
+            from: self.from.clone(),
+            to: self.to.clone(),
+            bucket,
+            prefix: "",
+            is_everything: true,
+        };
         Mirror { sites, passes_deletions, overwrites, follow, window, meters, output }
     }
 
-    /// A bucket that fails holds up no other.
+    /// A bucket that fails holds up no other. A file may move to one that has had its turn, so they all get
+    /// another, which takes only their events. So it goes on while a bucket is new, or a key waits for another.
     pub async fn once(&self) -> Result<()> {
         self.check_tokens().await?;
         let mut failures = Failures::default();
         failures.note(self.copy_access(&mut AccessSoFar::default()).await);
-        let copy = async |BucketSummary { name, .. }| {
-            let bucket = Bucket { name };
-            let copy = async {
-                self.copy_settings(&bucket).await?;
-                self.mirror(&bucket, self.meters).once().await
+        let (mut places, mut known) = (BTreeMap::<String, Option<Place>>::new(), HashSet::new());
+        for nth in 1..=MOST_PASSES {
+            let listed =
+                HashSet::<String>::from_iter(self.buckets().await?.into_iter().map(|it| it.name));
+            places.retain(|name, _| listed.contains(name));
+            places.extend(
+                listed.into_iter().filter(|it| known.insert(it.clone())).map(|it| (it, None)),
+            );
+            let mut is_last = places.values().all(Option::is_some);
+            let pass = async |(name, mut place)| {
+                let (bucket, mut failures) = (Bucket { name }, Failures::default());
+                let outcome =
+                    self.pass(&bucket, &mut place, nth < MOST_PASSES, &mut failures).await;
+                let place = failures.note(outcome.with_context(|| bucket.url(""))).and(place);
+                (bucket.name, place, failures.into_result())
             };
-            copy.await.with_context(|| bucket.url(""))
-        };
-        let mut copies =
-            futures::stream::iter(self.buckets().await?).map(copy).buffer_unordered(AT_ONCE);
-        while let Some(outcome) = copies.next().await {
-            failures.note(outcome);
+            let mut passes =
+                futures::stream::iter(mem::take(&mut places)).map(pass).buffer_unordered(AT_ONCE);
+            while let Some((name, place, outcome)) = passes.next().await {
+                failures.note(outcome);
+                is_last &= !place.as_ref().is_some_and(Place::has_deferred_keys);
+                places.extend(place.map(|it| (name, Some(it))));
+            }
+            if is_last {
+                break;
+            }
         }
         failures.into_result()
+    }
+
+    async fn pass(
+        &self,
+        bucket: &Bucket,
+        place: &mut Option<Place>,
+        has_more_passes: bool,
+        failures: &mut Failures,
+    ) -> Result<()> {
+        let mirror = self.mirror(bucket, self.meters);
+        if place.is_none() {
+            let taken = copy_settings(&mirror.sites, self.overwrites, self.meters).await?;
+            failures.note(
+                Self::report(bucket, taken, &mut HashSet::new()).with_context(|| bucket.url("")),
+            );
+        }
+        while mirror.round(place, has_more_passes, failures).await? {}
+        Ok(())
     }
 
     pub async fn keep_following(&self) -> Result<()> {
@@ -172,6 +209,7 @@ impl Everything<'_> {
                         let own = Rc::new(Followed {
                             meters: self.meters.for_part(),
                             is_listed: true.into(),
+                            has_own_settings: false.into(),
                         });
                         all.insert(name.clone(), own.clone());
                         found.send((name, own)).ok();
@@ -184,14 +222,17 @@ impl Everything<'_> {
             }
         };
         let (mut following, mut ticks) = (FuturesUnordered::new(), interval(POLL_EVERY / 4));
-        let mut look = std::pin::pin!(look);
+        let (mut look, mut agreed_at) = (std::pin::pin!(look), None);
         loop {
             tokio::select! {
                 () = &mut look => {}
                 Some((name, own)) = new.recv() => following.push(self.follow(name, own, &all, &turns)),
                 Some(()) = following.next() => {}
                 _ = ticks.tick() => {
-                    self.meters.sum_up(looked_at.get(), all.borrow().values().map(|it| &it.meters))
+                    let all = all.borrow();
+                    let agree = all.values().all(|it| !it.has_own_settings.get());
+                    agreed_at = if agree { looked_at.get() } else { agreed_at };
+                    self.meters.sum_up(agreed_at, all.values().map(|it| &it.meters))
                 }
             }
         }
@@ -208,14 +249,18 @@ impl Everything<'_> {
         let (bucket, mut troubles) = (Bucket { name }, Troubles::default());
         let mirror = self.mirror(&bucket, &own.meters);
         let (mut place, mut settings_due) = (None, Instant::now());
+        let (mut said, mut conflicts) = (HashSet::new(), Troubles::default());
         while own.is_listed.get() {
             let round = async {
                 let _turn = turns.acquire().await;
                 if settings_due <= Instant::now() {
-                    self.copy_settings(&bucket).await?;
+                    let taken = copy_settings(&mirror.sites, false, self.meters).await?;
+                    let outcome = Self::report(&bucket, taken, &mut said);
+                    own.has_own_settings
+                        .set(!conflicts.report(outcome.with_context(|| bucket.url(""))));
                     settings_due = Instant::now() + LOOK_EVERY;
                 }
-                mirror.round(&mut place, &mut Failures::default()).await
+                mirror.round(&mut place, false, &mut Failures::default()).await
             };
             let outcome = round.await.with_context(|| bucket.url(""));
             let has_more = matches!(outcome, Ok(true));

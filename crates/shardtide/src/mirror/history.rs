@@ -18,9 +18,9 @@ pub struct History {
     pub needs_fence: bool,
     /// The same of its tags.
     pub needs_tag_fence: bool,
-    /// It waits for the original's lifecycle rule to remove what the copy's has.
-    #[serde(default)]
-    pub has_expired: bool,
+    /// It has failed for a reason of its own, such as a conflict or a loss, which may last for good.
+    #[serde(default, alias = "has_expired")]
+    pub is_stuck: bool,
 }
 
 /// What has left the key.

@@ -11,9 +11,10 @@ use std::{
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use protocol::{
-    ContentId, VersionId,
-    catalog::CatalogError,
+    ContentId, EventCursor, VersionId,
+    catalog::{CatalogError, Name},
     fixity::Date,
+    mirrored::MirrorEdit,
     objects::{KeyVersion, NewObject, ObjectDetails, ObjectSummary, VersioningStatus},
 };
 use serde_json::json;
@@ -23,7 +24,9 @@ use tokio::{
 };
 
 use super::{
-    conflicts::Conflicts,
+    conflicts::Verdict,
+    edits::lineage_of,
+    evidence::Evidence,
     expired::expired_at_copy,
     history::History,
     last_name::{
@@ -54,7 +57,9 @@ pub struct Copier<'a> {
     pub rebuild: Option<&'a Rebuild>,
     pub later_removals: &'a Mutex<LaterRemovals>,
     /// With none, the original's value replaces any.
-    pub conflicts: Option<&'a Conflicts>,
+    pub evidence: Option<&'a Evidence>,
+    /// The original's events up to this are from before any key is read.
+    pub read_after: EventCursor,
     pub passes_deletions: bool,
     /// See [`Planner::known_since`].
     pub known_since: Date,
@@ -74,7 +79,7 @@ pub struct KeyJob {
     /// The spare key that it has made.
     pub spare: Option<String>,
     /// It is not in step until one of these is.
-    pub awaited: Vec<String>,
+    pub awaited: Vec<Name>,
 }
 
 impl KeyJob {
@@ -92,8 +97,21 @@ impl KeyJob {
 
 impl Copier<'_> {
     pub async fn run(&self, sites: &Sites<'_>, job: &mut KeyJob) -> Result<()> {
-        let (refusals, why_skipped, conflicts) = Default::default();
-        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts }.finish().await
+        let (why_skipped, conflicts, is_edited_at_copy) = Default::default();
+        let refusals =
+            Refusals { provenance: !self.buckets.copy.keeps_provenance, ..Refusals::default() };
+        let run = KeyRun {
+            copier: self,
+            sites,
+            job,
+            refusals,
+            why_skipped,
+            conflicts,
+            is_edited_at_copy,
+        };
+        let outcome = run.finish().await;
+        job.history.is_stuck = outcome.as_ref().is_err_and(|it| it.is::<Stuck>());
+        outcome.map_err(|error| error.downcast().map_or_else(|it| it, |Stuck(it)| it))
     }
 
     fn copys_date(&self) -> SystemTime {
@@ -108,11 +126,12 @@ struct KeyRun<'a> {
     refusals: Refusals,
     why_skipped: Option<Error>,
     conflicts: usize,
+    is_edited_at_copy: bool,
 }
 
 impl KeyRun<'_> {
     async fn finish(mut self) -> Result<()> {
-        let (Sites { from, to, bucket, prefix }, key) = (self.sites, self.job.key.clone());
+        let (Sites { from, to, bucket, prefix, .. }, key) = (self.sites, self.job.key.clone());
         let Copier { buckets, meters, .. } = *self.copier;
         let mut deletes = self.copier.passes_deletions;
         if let Some(history) = history_of_spare(prefix, &key) {
@@ -129,7 +148,10 @@ impl KeyRun<'_> {
                 tokio::try_join!(bucket.versions(from, &key), bucket.versions(to, &key))?;
             let fits = buckets.copy_keeps_versions() || original.iter().all(|it| it.is_null);
             ensure!(fits, later("versioning has only just been enabled"));
-            let plan = self.plan(&original, &copy, deletes).await?;
+            let mut plan = self.plan(&original, &copy, deletes).await?;
+            while !is_carried_out && !self.is_safe(&original, &copy, &plan.steps).await? {
+                plan = self.plan(&original, &copy, deletes).await?;
+            }
             let versions =
                 [&original, &copy].map(|all| Vec::from_iter(all.iter().map(|it| it.version)));
             ensure!(
@@ -139,11 +161,10 @@ impl KeyRun<'_> {
             planned_from = versions;
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
-                self.check_for_conflicts(&original, &copy, &plan.steps).await?;
                 if self.must_stay_shown(&original, &copy, &plan.steps).await? {
                     return Ok(());
                 }
-                is_carried_out = self.carry_out(as_planned, &plan.steps, &copy).await?;
+                is_carried_out = self.carry_out(as_planned, &plan.steps, &original, &copy).await?;
                 ensure!(
                     self.conflicts < MOST_CONFLICTS,
                     later("the copy's key keeps being edited")
@@ -160,17 +181,14 @@ impl KeyRun<'_> {
                         "a version has another date or ETag in the copy, which can't be mended";
                     eprintln!("{}: {why}", bucket.url(&key));
                 }
-                self.job.history.has_expired = !self.refusals.expired.is_empty();
-                ensure!(
-                    !self.job.history.has_expired,
-                    later(
-                        "a lifecycle rule of the copy has removed a version that the original still has"
-                    )
-                );
+                let why = "a lifecycle rule of the copy has removed a version that the original still has";
+                ensure!(self.refusals.expired.is_empty(), Stuck(later(why)));
                 ensure!(
                     !plan.is_in_doubt,
-                    "only the copy has it, and the original's rebuild may have forgotten it; \
+                    Stuck(anyhow!(
+                        "only the copy has it, and the original's rebuild may have forgotten it; \
                      mirror it back, or delete it from the copy"
+                    ))
                 );
                 return self.find_what_has_moved_on(&copy).await;
             }
@@ -204,7 +222,14 @@ impl KeyRun<'_> {
         self.refusals.expired.clear();
         let plan = |it: &Self| {
             let deletions = deletes.then_some(&it.job.history.deletions);
-            Planner { deletions, refusals: &it.refusals, known_since, now }.plan(original, copy)
+            Planner {
+                deletions,
+                refusals: &it.refusals,
+                known_since,
+                now,
+                clusters: buckets.clusters,
+            }
+            .plan(original, copy)
         };
         if self.copier.passes_deletions
             && buckets.original.versioning != VersioningStatus::Off
@@ -224,45 +249,28 @@ impl KeyRun<'_> {
         Ok(plan(self))
     }
 
-    async fn check_for_conflicts(
-        &self,
+    /// Fails on a conflict. Otherwise the steps are safe, or the next plan does without some.
+    async fn is_safe(
+        &mut self,
         original: &[KeyVersion],
         copy: &[KeyVersion],
         steps: &[Step<'_>],
-    ) -> Result<()> {
-        let is_spare = history_of_spare(self.sites.prefix, &self.job.key).is_some();
-        let Some(conflicts) = self.copier.conflicts.filter(|_| !is_spare) else { return Ok(()) };
-        let object = |version| {
-            copy[copy.binary_search_by_key(&version, |it| it.version).ok()?].object.as_ref()
-        };
-        let mut displaced = BTreeSet::new();
-        for &step in steps {
-            displaced.extend(self.taken_by(step, copy).map(|it| it.version));
-            match step {
-                Step::Copy(_) | Step::Delete => displaced.extend(copy.last().map(|it| it.version)),
-                Step::Tag(version, tags) => {
-                    let twin = object(version).expect("only an object has tags");
-                    conflicts.check_tags(self.sites, twin, tags).await?;
-                }
-                Step::DeleteVersion(_) => {}
-            }
+    ) -> Result<bool> {
+        let has_work =
+            !steps.is_empty() && history_of_spare(self.sites.prefix, &self.job.key).is_none();
+        let Some(evidence) = self.copier.evidence.filter(|_| has_work) else { return Ok(true) };
+        let (key, now) =
+            ((self.sites, self.copier.buckets, &*self.job.key), self.copier.copys_date());
+        let verdict;
+        (verdict, self.is_edited_at_copy) =
+            evidence.verdict(key, (original, copy), steps, now.into()).await?;
+        match verdict {
+            Verdict::Safe => return Ok(true),
+            Verdict::Skip(versions) => self.refusals.skipped.extend(versions),
+            Verdict::Keep(versions) => self.refusals.kept.extend(versions),
+            Verdict::Conflict(conflict) => bail!(Stuck(conflict.into())),
         }
-        for version in displaced.into_iter().filter_map(object) {
-            conflicts.check_value(self.sites, original, version).await?;
-        }
-        let is_lost = |id| copy.iter().filter_map(summary).any(|it| it.lost && it.id == id);
-        let marker = original.iter().rfind(|it| it.object.is_none());
-        let added = steps.iter().filter_map(|step| match step {
-            Step::Copy(ObjectDetails { summary, .. }) if !is_lost(summary.id) => {
-                Some((summary.version, Some(summary.id)))
-            }
-            Step::Delete => Some((marker?.version, None)),
-            _ => None,
-        });
-        for (version, id) in added.collect::<BTreeSet<_>>() {
-            conflicts.check_addition(self.sites, &self.job.key, version, id).await?;
-        }
-        Ok(())
+        Ok(false)
     }
 
     /// With versioning, bytes that a key ceases to show keep their name. Readers would miss them all the
@@ -278,9 +286,9 @@ impl KeyRun<'_> {
             return Ok(false);
         };
         let hides = |step: &Step| match step {
-            Step::Copy(_) | Step::Delete => true,
+            Step::Copy(_) | Step::Delete(_) => true,
             Step::DeleteVersion(it) => *it == shown.version,
-            Step::Tag(..) => false,
+            Step::Tag { .. } => false,
         };
         let may_wait = next.is_none() || !self.job.has_waited;
         if self.copier.buckets.copy_keeps_versions() && may_wait && steps.iter().any(hides) {
@@ -315,10 +323,11 @@ impl KeyRun<'_> {
         &mut self,
         mut to: Api,
         steps: &[Step<'_>],
+        original: &[KeyVersion],
         copy: &[KeyVersion],
     ) -> Result<bool> {
         let (Sites { from, bucket, .. }, buckets) = (self.sites, self.copier.buckets);
-        if steps.iter().any(|it| matches!(it, Step::Delete | Step::DeleteVersion(_))) {
+        if steps.iter().any(|it| matches!(it, Step::Delete(_) | Step::DeleteVersion(_))) {
             let is_same = bucket.details(from).await?.generation == buckets.original.generation;
             ensure!(is_same, later("the original has just been rebuilt, or made anew"));
         }
@@ -342,23 +351,50 @@ impl KeyRun<'_> {
                 };
                 to = next;
             }
-            if let Step::Copy(object) = step {
-                named.insert(object.summary.id);
-            }
+            named.extend(step.added().and_then(id_of));
             if let Some(taken) = taken.filter(|it| !it.lost && !named.contains(&it.id))
                 && !self.may_take_name(&to, step, taken.id).await?
             {
                 return Ok(false);
             }
-            if let Err(error) = self.take(&to, step).await {
+            let is_last = is_whole && nth + 1 == steps.len();
+            let edit = self.mirror_edit(step, original, is_last);
+            if let Err(error) = self.take(&to.for_mirror(edit), step).await {
                 self.note_refusal(step, error)?;
                 is_whole = false;
-                if !matches!(step, Step::DeleteVersion(it) if self.refusals.locked.contains(&it)) {
+                if !matches!(step, Step::DeleteVersion(it) if self.refusals.kept.contains(&it)) {
                     break;
                 }
             }
         }
         Ok(is_whole)
+    }
+
+    /// Only the last step may say that the original's edits have been seen, and only if the key then shows what
+    /// the original's does. A new key needn't: the way back keeps such edits in memory.
+    fn mirror_edit(&self, step: Step, original: &[KeyVersion], is_last: bool) -> MirrorEdit {
+        let Copier { buckets, evidence, read_after, passes_deletions, .. } = *self.copier;
+        let (copied, keeps_id) = match step {
+            Step::Tag { original, adopts, .. } => (Some(original), !adopts),
+            _ => (step.added(), false),
+        };
+        let settles = match step {
+            Step::Copy(it) => {
+                original.last().is_some_and(|latest| latest.version == it.version)
+                    && (self.is_edited_at_copy || evidence.is_none())
+            }
+            Step::Tag { .. } => false,
+            Step::Delete(_) | Step::DeleteVersion(_) => {
+                passes_deletions && self.why_skipped.is_none()
+            }
+        };
+        let lineage = copied.map(lineage_of);
+        MirrorEdit {
+            cluster: buckets.clusters.original,
+            id: lineage.filter(|_| !keeps_id).map(|it| it.id()),
+            tags_id: lineage.map(|it| it.tags_id()),
+            seen: (is_last && settles).then_some(read_after),
+        }
     }
 
     /// `None` if the step needs a new plan. To read every version again for each would take a time that grows
@@ -373,9 +409,9 @@ impl KeyRun<'_> {
         let (bucket, key, to) =
             (self.sites.bucket, &self.job.key, self.sites.to.as_of_now().await?);
         let added = match (last, step) {
-            (Step::Copy(_) | Step::Delete, Step::Copy(_) | Step::Delete) => 1,
+            (Step::Copy(_) | Step::Delete(_), Step::Copy(_) | Step::Delete(_)) => 1,
             (Step::DeleteVersion(_), Step::DeleteVersion(_)) => 0,
-            (Step::Tag(..), Step::Tag(version, _)) => {
+            (Step::Tag { .. }, Step::Tag { twin: version, .. }) => {
                 let planned =
                     copy.iter().find(|it| it.version == version).and_then(|it| it.object.as_ref());
                 let both = bucket.version(&to, key, Some(version)).await?.zip(planned);
@@ -395,7 +431,7 @@ impl KeyRun<'_> {
             Step::DeleteVersion(id) => {
                 &copy[copy.binary_search_by_key(&id, |it| it.version).ok()?]
             }
-            Step::Copy(_) | Step::Delete if !self.copier.buckets.copy_keeps_versions() => {
+            Step::Copy(_) | Step::Delete(_) if !self.copier.buckets.copy_keeps_versions() => {
                 copy.iter().find(|it| it.is_null)?
             }
             _ => return None,
@@ -416,7 +452,7 @@ impl KeyRun<'_> {
             Fate::LastCopy => {
                 let why =
                     "the copy keeps its bytes, which the original may have lost under another name";
-                ensure!(is_new_value, later(why));
+                ensure!(is_new_value, Stuck(later(why)));
             }
         }
         let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
@@ -431,23 +467,25 @@ impl KeyRun<'_> {
     async fn take(&mut self, to: &Api, step: Step<'_>) -> Result<()> {
         let (bucket, key) = (self.sites.bucket, &self.job.key);
         let (what, outcome) = match step {
-            Step::Copy(object) => ("copy", self.copy(to, object.clone()).await),
-            Step::Tag(version, tags) => ("tag", bucket.tag(to, key, version, tags).await),
-            Step::Delete => ("delete", bucket.delete(to, key, None).await),
+            Step::Copy(object) => ("copy", self.copy(to, details(object).clone()).await),
+            Step::Tag { twin, original, .. } => {
+                ("tag", bucket.tag(to, key, twin, &details(original).attributes.tags).await)
+            }
+            Step::Delete(_) => ("delete", bucket.delete(to, key, None).await),
             Step::DeleteVersion(it) => {
                 ("delete_version", bucket.remove_as_planned(to, key, it).await)
             }
         };
         outcome?;
         match step {
-            Step::Tag(..) => self.job.history.needs_tag_fence = false,
+            Step::Tag { .. } => self.job.history.needs_tag_fence = false,
             _ => self.job.history.needs_fence = false,
         }
         self.conflicts = 0;
         self.copier.meters.changes.inc();
         let mut answer = json!({"what": what, "bucket": bucket.name, "key": key});
         let mut line = format!("{what} {}", bucket.url(key));
-        if let Step::Copy(ObjectDetails { summary, .. }) = step {
+        if let Some(summary) = step.added().and_then(summary) {
             (answer["id"], answer["size"]) = (json!(summary.id), json!(summary.size));
             line += &format!(" ({})", output::size(summary.size));
         }
@@ -465,18 +503,23 @@ impl KeyRun<'_> {
             {
                 let url = self.sites.bucket.url(&self.job.key);
                 eprintln!("{url}: the copy keeps a version that is locked");
-                self.refusals.locked.insert(it);
+                self.refusals.kept.insert(it);
                 self.conflicts = 0;
             }
-            Step::Copy(ObjectDetails { summary, .. }) => {
-                if is_invalid(&error) && says("ETag") && self.refusals.etags.insert(summary.version)
+            // An `add` token can't. If the tags differ too, the next plan has this step again.
+            Step::Tag { .. } if is_forbidden(&error) && !self.refusals.provenance => {
+                self.refusals.provenance = true
+            }
+            Step::Copy(object) => {
+                if is_invalid(&error) && says("ETag") && self.refusals.etags.insert(object.version)
                 {
                     return Ok(());
                 }
                 // Bytes that were damaged on their way may come whole next time.
                 ensure!(error.is::<Lost>() || is_invalid(&error) && !says("hash to"), error);
-                self.refusals.skipped.insert(summary.version);
-                self.why_skipped = Some(if error.is::<Lost>() { later(error) } else { error });
+                self.refusals.skipped.insert(object.version);
+                self.why_skipped =
+                    Some(Stuck(if error.is::<Lost>() { later(error) } else { error }).into());
             }
             _ => bail!(error),
         }
@@ -509,6 +552,15 @@ impl KeyRun<'_> {
         Ok(())
     }
 }
+
+fn details(object: &KeyVersion) -> &ObjectDetails {
+    object.object.as_ref().expect("only an object is copied or tagged")
+}
+
+/// A failure that is the key's own, and that a retry seldom mends.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Stuck(Error);
 
 #[derive(Debug, thiserror::Error)]
 #[error("a version of it is lost: too few nodes have its bytes")]

@@ -4,13 +4,17 @@ use std::{cell::Cell, collections::BTreeMap, mem, pin::pin};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::catalog::Name;
 
 use super::{
     history::History,
     key::{Copier, KeyJob},
     sites::Sites,
 };
-use crate::failure::{Failures, later, may_pass};
+use crate::{
+    bucket::Bucket,
+    failure::{Failures, later, may_pass},
+};
 
 /// Each takes several round trips between the sites.
 const KEYS_AT_ONCE: usize = 64;
@@ -27,16 +31,16 @@ const MOST_DEFERRED: usize = 2000;
 pub struct Left {
     /// The reasons have been noted.
     pub failed: Keys,
-    /// They wait for keys that a later page may have, as in a long chain of renames.
+    /// They wait for keys that a later page may have, as in a long chain of renames, or another bucket.
     pub deferred: Keys,
 }
 
-/// Fails only if a site is out.
+/// Fails only if a site is out. More passes over all the buckets may follow its pages.
 pub async fn bring_in_step(
     copier: &Copier<'_>,
     sites: &Sites<'_>,
     keys: Keys,
-    has_more_pages: bool,
+    (has_more_pages, has_more_passes): (bool, bool),
     failures: &mut Failures,
 ) -> Result<Left> {
     let mut passes =
@@ -46,15 +50,21 @@ pub async fn bring_in_step(
         passes.run_awaited().await?;
         passes.run_waiting().await?;
     }
-    if has_more_pages && passes.waiting.len() <= MOST_DEFERRED {
-        let deferred = passes.waiting.into_iter().map(|(key, job)| (key, job.history)).collect();
-        return Ok(Left { failed: passes.failed, deferred });
-    }
-    for job in mem::take(&mut passes.waiting).into_values() {
-        let awaited = sites.bucket.url(job.awaited.first().unwrap_or(&job.key));
+    let (has_room, mut deferred) = (passes.waiting.len() <= MOST_DEFERRED, Keys::new());
+    for mut job in mem::take(&mut passes.waiting).into_values() {
+        if has_more_pages && has_room || has_more_passes {
+            deferred.insert(job.key, job.history);
+            continue;
+        }
+        let awaited = match job.awaited.first() {
+            Some(Name { bucket, key }) => Bucket { name: bucket.clone() }.url(key),
+            None => sites.bucket.url(&job.key),
+        };
+        // The key that it waits for is counted, if that should be.
+        job.history.is_stuck = true;
         passes.fail(job, later(format!("it waits until {awaited} has been copied")));
     }
-    Ok(Left { failed: passes.failed, deferred: Keys::new() })
+    Ok(Left { failed: passes.failed, deferred })
 }
 
 struct Passes<'a> {
@@ -67,7 +77,9 @@ struct Passes<'a> {
 
 impl Passes<'_> {
     async fn run_awaited(&mut self) -> Result<()> {
-        let mut keys = Vec::from_iter(self.waiting.values().flat_map(|it| it.awaited.clone()));
+        let awaited = self.waiting.values().flat_map(|it| &it.awaited);
+        let own = awaited.filter(|it| it.bucket == self.sites.bucket.name);
+        let mut keys = Vec::from_iter(own.map(|it| it.key.clone()));
         keys.retain(|key| !self.waiting.contains_key(key) && !self.failed.contains_key(key));
         keys.sort_unstable();
         keys.dedup();
@@ -76,12 +88,16 @@ impl Passes<'_> {
 
     async fn run_waiting(&mut self) -> Result<()> {
         let waiting = mem::take(&mut self.waiting);
+        // Another bucket's key may be waiting too.
+        let may_wait =
+            |it: &Name| it.bucket != self.sites.bucket.name || waiting.contains_key(&it.key);
         let again = |job: &KeyJob| KeyJob {
             has_waited: true,
-            may_use_spare: job.awaited.iter().any(|key| waiting.contains_key(key)),
+            may_use_spare: job.awaited.iter().any(may_wait),
             ..KeyJob::new(job.key.clone(), job.history.clone())
         };
-        self.run(waiting.values().map(again).collect()).await
+        let jobs = waiting.values().map(again).collect();
+        self.run(jobs).await
     }
 
     async fn run(&mut self, jobs: Vec<KeyJob>) -> Result<()> {

@@ -1,8 +1,13 @@
-//! The copy keeps a name for all bytes that the original still names within the mirrored prefix. The
+//! The copy keeps a name for all bytes that the original still names within what is mirrored. The
 //! original may have lost them, or may lose them before they are copied again.
 
 use anyhow::Result;
-use protocol::{ContentId, catalog::BlobReferences, report::BlobHealth};
+use itertools::Itertools;
+use protocol::{
+    ContentId,
+    catalog::{BlobReferences, Name},
+    report::BlobHealth,
+};
 
 use super::{history::History, plan::id_of, sites::Sites};
 use crate::{
@@ -19,7 +24,7 @@ const NAMES_TRIED: usize = 4;
 pub enum Fate {
     Safe,
     /// One of these keys has to be copied first.
-    Awaiting(Vec<String>),
+    Awaiting(Vec<Name>),
     /// The original may have lost them, under a name that this mirror doesn't copy.
     LastCopy,
 }
@@ -34,7 +39,7 @@ pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result
         found => found?,
     };
     let keys = mirrored_keys(sites, &references);
-    for other in keys.iter().filter(|it| *it != key) {
+    for other in keys.iter().filter(|it| !is_own(sites, key, it)) {
         if copy_keeps(sites, other, id, Among::All).await? {
             return Ok(Fate::Safe);
         }
@@ -47,10 +52,9 @@ pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result
         return Ok(Fate::Safe);
     }
     for (name, other) in names_in(&references).take(NAMES_TRIED) {
-        let (from, to, bucket) =
-            (sites.from.clone(), sites.to.clone(), &Bucket { name: name.into() });
-        let elsewhere = Sites { from, to, bucket, prefix: "" };
-        if unless_absent(copy_keeps(&elsewhere, other, id, Among::All).await)? == Some(true) {
+        if copy_keeps(sites, &Name { bucket: name.into(), key: other.into() }, id, Among::All)
+            .await?
+        {
             return Ok(Fate::Safe);
         }
     }
@@ -62,9 +66,9 @@ async fn may_have_losses(Sites { from, bucket, .. }: &Sites<'_>) -> Result<bool>
 }
 
 /// The keys of which one has to show these bytes at the copy before this one may cease to.
-pub async fn awaited_to_hide(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Vec<String>> {
+pub async fn awaited_to_hide(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Vec<Name>> {
     let (keys, Among::Current) = homes(sites, id).await? else { return Ok(vec![]) };
-    for other in keys.iter().filter(|it| *it != key) {
+    for other in keys.iter().filter(|it| !is_own(sites, key, it)) {
         if copy_keeps(sites, other, id, Among::Current).await? {
             return Ok(vec![]);
         }
@@ -73,10 +77,10 @@ pub async fn awaited_to_hide(sites: &Sites<'_>, key: &str, id: ContentId) -> Res
 }
 
 /// The keys of which one has to be copied for the copy to have these bytes, if it needs them.
-pub async fn lacking(sites: &Sites<'_>, id: ContentId) -> Result<Vec<String>> {
+pub async fn lacking(sites: &Sites<'_>, id: ContentId) -> Result<Vec<Name>> {
     let (keys, among) = homes(sites, id).await?;
     for key in &keys {
-        if has(sites, &sites.to, key, id, among).await? {
+        if has(&sites.to, key, id, among).await? {
             return Ok(vec![]);
         }
     }
@@ -91,11 +95,11 @@ enum Among {
 }
 
 /// Some keys of the original that show these bytes, or if none does, that have them.
-async fn homes(sites: &Sites<'_>, id: ContentId) -> Result<(Vec<String>, Among)> {
+async fn homes(sites: &Sites<'_>, id: ContentId) -> Result<(Vec<Name>, Among)> {
     let Some(found) = references(&sites.from, id).await? else { return Ok((vec![], Among::All)) };
     let (keys, mut showing) = (mirrored_keys(sites, &found), vec![]);
     for key in &keys {
-        if has(sites, &sites.from, key, id, Among::Current).await? {
+        if has(&sites.from, key, id, Among::Current).await? {
             showing.push(key.clone());
         }
     }
@@ -107,27 +111,37 @@ async fn homes(sites: &Sites<'_>, id: ContentId) -> Result<(Vec<String>, Among)>
     Ok(if showing.is_empty() { (keys, Among::All) } else { (showing, Among::Current) })
 }
 
-async fn copy_keeps(sites: &Sites<'_>, key: &str, id: ContentId, among: Among) -> Result<bool> {
-    if !has(sites, &sites.to, key, id, among).await? {
+async fn copy_keeps(sites: &Sites<'_>, name: &Name, id: ContentId, among: Among) -> Result<bool> {
+    if !has(&sites.to, name, id, among).await? {
         return Ok(false);
     }
     // A call to take that name may be on its way, and rely on the one that is about to go.
-    sites.fence(key).await?;
-    has(sites, &sites.to, key, id, among).await
+    sites.in_bucket(&Bucket { name: name.bucket.clone() }).fence(&name.key).await?;
+    has(&sites.to, name, id, among).await
 }
 
-async fn has(sites: &Sites<'_>, api: &Api, key: &str, id: ContentId, among: Among) -> Result<bool> {
+async fn has(api: &Api, Name { bucket, key }: &Name, id: ContentId, among: Among) -> Result<bool> {
+    let bucket = Bucket { name: bucket.clone() };
     Ok(match among {
-        Among::Current => {
-            sites.bucket.object(api, key).await?.is_some_and(|it| it.summary.id == id)
+        Among::Current => bucket.object(api, key).await?.is_some_and(|it| it.summary.id == id),
+        Among::All => {
+            let versions = unless_absent(bucket.versions(api, key).await)?;
+            versions.iter().flatten().any(|it| id_of(it) == Some(id))
         }
-        Among::All => sites.bucket.versions(api, key).await?.iter().any(|it| id_of(it) == Some(id)),
     })
 }
 
-fn mirrored_keys(sites: &Sites<'_>, references: &BlobReferences) -> Vec<String> {
-    let keys = sites.bucket.keys_among(references, sites.prefix);
-    keys.into_iter().take(NAMES_TRIED).map(String::from).collect()
+fn is_own(sites: &Sites<'_>, key: &str, name: &Name) -> bool {
+    name.bucket == sites.bucket.name && name.key == key
+}
+
+/// The bucket's own come first.
+fn mirrored_keys(sites: &Sites<'_>, references: &BlobReferences) -> Vec<Name> {
+    let own = sites.bucket.keys_among(references, sites.prefix);
+    let own = own.into_iter().map(|key| (&*sites.bucket.name, key));
+    let others = names_in(references).filter(|it| sites.is_everything && it.0 != sites.bucket.name);
+    let all = own.take(NAMES_TRIED).chain(others.unique().take(NAMES_TRIED));
+    all.map(|(bucket, key)| Name { bucket: bucket.into(), key: key.into() }).collect()
 }
 
 pub async fn is_readable(api: &Api, id: ContentId) -> Result<bool> {

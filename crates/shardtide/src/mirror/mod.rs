@@ -5,7 +5,9 @@
 
 mod checkpoint;
 mod conflicts;
+mod edits;
 mod everything;
+mod evidence;
 mod expired;
 mod history;
 mod key;
@@ -17,6 +19,7 @@ mod plan;
 mod rebuilt;
 mod removals;
 mod rounds;
+mod settings;
 mod sites;
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
@@ -98,7 +101,8 @@ impl Command {
         }
         let (passes_deletions, overwrites) = (delete, overwrite);
         if let Some((bucket, prefix)) = &only {
-            let (sites, window) = (Sites { from, to, bucket, prefix }, &window);
+            let (sites, window) =
+                (Sites { from, to, bucket, prefix, is_everything: false }, &window);
             let mirror =
                 Mirror { sites, passes_deletions, overwrites, follow, window, meters, output };
             if follow { keep_following(&mirror).await } else { mirror.once().await }?
@@ -147,7 +151,7 @@ impl Troubles {
 async fn keep_following(mirror: &Mirror<'_>) -> Result<()> {
     let (mut place, mut has_worked, mut troubles) = (None, false, Troubles::default());
     loop {
-        let outcome = match mirror.round(&mut place, &mut Failures::default()).await {
+        let outcome = match mirror.round(&mut place, false, &mut Failures::default()).await {
             Err(error) if !has_worked && !may_pass(&error) => return Err(error),
             outcome => outcome,
         };

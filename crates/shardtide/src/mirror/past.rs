@@ -6,51 +6,42 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use protocol::{
-    EventCursor,
-    events::{Event, KEPT_FOR},
-    fixity::Date,
-};
-use serde::Serialize;
+use protocol::{ClusterId, EventCursor, events::KEPT_FOR, fixity::Date};
 use tokio::{sync::Mutex, time::Instant};
 
+use super::edits::{Author, Edit};
 use crate::{api::Api, bucket::Bucket};
 
 /// A follower seldom needs more. Each further look goes back `WIDENING` times as far.
 const FIRST_SECONDS: u64 = 60;
 const WIDENING: u64 = 16;
 
-/// A hash of a key, and of a blob or a version. Keys may be long, and there may be millions.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Subject([u8; 16]);
+/// A key's hash. Keys may be long, and there may be millions.
+type Subject = [u8; 16];
 
-impl Subject {
-    pub fn of(key: &str, thing: impl Serialize) -> Subject {
-        let hash = blake3::hash(&protocol::encoding::encode(&(key, thing)));
-        Subject(*hash.as_bytes().first_chunk().expect("it is longer"))
-    }
+fn subject_of(key: &str) -> Subject {
+    *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("it is longer")
 }
 
-/// Of the events of one kind, the last about each subject.
-pub struct Past<V> {
-    pick: fn(&str, &Event) -> Option<(Subject, V)>,
-    read: Mutex<Read<V>>,
+/// The edits of one bucket that may bear on a conflict.
+pub struct Past {
+    /// The other site.
+    peer: ClusterId,
+    /// When the bucket was made. An earlier one of its name has seen nothing of it.
+    created: Date,
+    /// Then the mirror's own edits matter only where they follow another's.
+    is_copy: bool,
+    read: Mutex<Read>,
 }
 
-struct Read<V> {
-    last: HashMap<Subject, V>,
-    /// How far back the last look went, and so the date from which it has every event.
+#[derive(Default)]
+struct Read {
+    edits: HashMap<Subject, Vec<Edit>>,
+    /// How far back the last look went.
     seconds: u64,
-    since: Date,
     to: Option<EventCursor>,
     /// It has every event from before this moment.
     as_of: Option<Instant>,
-}
-
-impl<V> Default for Read<V> {
-    fn default() -> Read<V> {
-        Read { last: HashMap::new(), seconds: 0, since: Date(u64::MAX), to: None, as_of: None }
-    }
 }
 
 /// Whose events.
@@ -61,69 +52,80 @@ pub struct Source<'a> {
     pub prefix: &'a str,
 }
 
-impl<V: Clone> Past<V> {
-    pub fn new(pick: fn(&str, &Event) -> Option<(Subject, V)>) -> Past<V> {
-        Past { pick, read: Mutex::default() }
+#[derive(Default)]
+pub struct Found {
+    /// The oldest first.
+    pub edits: Vec<Edit>,
+    /// They reach back at least so far.
+    pub seconds: u64,
+}
+
+impl Found {
+    pub fn is_whole(&self) -> bool {
+        self.seconds >= KEPT_FOR.as_secs()
+    }
+}
+
+impl Past {
+    pub fn new(peer: ClusterId, created: Date, is_copy: bool) -> Past {
+        Past { peer, created, is_copy, read: Mutex::default() }
     }
 
     pub fn forget(&mut self) {
         *self.read.get_mut() = Read::default();
     }
 
-    /// As of now. It finds any since that date, and may find an earlier one.
-    pub async fn last(
-        &self,
-        source: Source<'_>,
-        subject: Subject,
-        since: Date,
-    ) -> Result<Option<V>> {
-        let asked = Instant::now();
+    /// From at least so many seconds ago until now.
+    pub async fn of_key(&self, source: Source<'_>, key: &str, seconds: u64) -> Result<Found> {
+        let (asked, wanted) = (Instant::now(), seconds.clamp(FIRST_SECONDS, KEPT_FOR.as_secs()));
         let read = &mut *self.read.lock().await;
+        if read.seconds < wanted {
+            // A look that fails half way must leave no gap.
+            let mut wider =
+                Read { seconds: wanted.max(read.seconds * WIDENING), ..Read::default() };
+            let within = Some(wider.seconds).filter(|&it| it < KEPT_FOR.as_secs());
+            self.read_on(source, &mut wider, within).await?;
+            *read = wider;
         // The keys that have waited for one request share the next.
-        if read.as_of.is_some_and(|it| it <= asked) {
+        } else if read.as_of.is_some_and(|it| it <= asked) {
             self.read_on(source, read, None).await?;
         }
-        while !read.last.contains_key(&subject) && read.since > since {
-            // A look that fails half way must not leave an older event in the place of a later one.
-            let seconds = FIRST_SECONDS.max(read.seconds * WIDENING);
-            let mut wider = Read { seconds, ..Read::default() };
-            let within = Some(seconds).filter(|&it| it < KEPT_FOR.as_secs());
-            let now = self.read_on(source, &mut wider, within).await?;
-            wider.since = Date(within.map_or(0, |it| now.0.saturating_sub(1000 * it)));
-            *read = wider;
-        }
-        Ok(read.last.get(&subject).cloned())
+        let edits = read.edits.get(&subject_of(key)).cloned().unwrap_or_default();
+        Ok(Found { edits, seconds: read.seconds })
     }
 
-    /// The same, but any that is known and `will_do` saves the request.
-    pub async fn any(
-        &self,
-        source: Source<'_>,
-        subject: Subject,
-        since: Date,
-        will_do: impl Fn(&V) -> bool,
-    ) -> Result<bool> {
-        let is_known = self.read.lock().await.last.get(&subject).is_some_and(&will_do);
-        Ok(is_known || self.last(source, subject, since).await?.as_ref().is_some_and(will_do))
-    }
-
-    /// Up to the present, whose date it gives.
+    /// Up to the present.
     async fn read_on(
         &self,
         Source { api, bucket, prefix }: Source<'_>,
-        read: &mut Read<V>,
+        read: &mut Read,
         mut within: Option<u64>,
-    ) -> Result<Date> {
+    ) -> Result<()> {
         let began = Instant::now();
         loop {
             let page = bucket.events(api, prefix, read.to, within.take()).await?;
-            let events = page.events.iter().map(|it| &it.event);
-            read.last.extend(events.filter_map(|it| (self.pick)(it.key.as_ref()?, it)));
+            let own = page.events.iter().filter(|it| it.event.bucket_created == Some(self.created));
+            for (key, edit) in
+                own.filter_map(|it| it.event.key.as_ref().zip(Edit::of(it, self.peer)))
+            {
+                let subject = subject_of(key);
+                if self.is_news(&edit) || edit.is_peers() && read.edits.contains_key(&subject) {
+                    read.edits.entry(subject).or_insert_with(|| Vec::with_capacity(1)).push(edit);
+                }
+            }
             read.to = Some(page.next);
             if !page.has_more {
                 read.as_of = Some(began);
-                return Ok(page.now);
+                return Ok(());
             }
+        }
+    }
+
+    fn is_news(&self, edit: &Edit) -> bool {
+        match edit.author {
+            Author::Peer(_) if self.is_copy => false,
+            Author::Peer(Some(_)) => true,
+            _ => edit.displaced.is_some() || edit.undeleted.is_some(),
         }
     }
 }

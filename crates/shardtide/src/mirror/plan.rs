@@ -1,6 +1,6 @@
 //! What brings one key of a copy in step with its original.
 //!
-//! The copy's versions have IDs of their own, so they are matched by value and order. That takes no
+//! The copy's versions are matched by value and order, and of equal ones by their provenance. That takes no
 //! memory of what has been done. Nothing is deleted for being absent from the original, as it would
 //! be after a rebuild with no backup: it takes an event that names the bytes.
 
@@ -8,24 +8,29 @@ use std::collections::BTreeSet;
 
 use protocol::{
     ContentId, VersionId,
-    catalog::Tags,
     fixity::Date,
-    objects::{KeyVersion, ObjectDetails, ObjectSummary},
+    objects::{KeyVersion, ObjectSummary},
 };
 
-use super::history::Deletions;
+use super::{
+    edits::{Value, Writer},
+    history::Deletions,
+    sites::Clusters,
+};
 
 /// What the copy has refused.
 #[derive(Default)]
 pub struct Refusals {
-    /// To remove these versions of its own.
-    pub locked: BTreeSet<VersionId>,
+    /// To remove these versions of its own, which are locked, or an editor's work.
+    pub kept: BTreeSet<VersionId>,
     /// To take the ETags of these versions of the original,
     pub etags: BTreeSet<VersionId>,
-    /// or to take these at all, since they are lost or invalid.
+    /// or to take these at all, since they are lost or invalid, or came from the copy.
     pub skipped: BTreeSet<VersionId>,
     /// It has had these noncurrent ones, until its lifecycle rules removed them.
     pub expired: BTreeSet<VersionId>,
+    /// To record where a version that it has came from.
+    pub provenance: bool,
 }
 
 pub struct Planner<'a> {
@@ -36,15 +41,32 @@ pub struct Planner<'a> {
     pub known_since: Date,
     /// The copy takes no later date.
     pub now: Date,
+    pub clusters: Clusters,
 }
 
 #[derive(Clone, Copy)]
 pub enum Step<'a> {
-    Copy(&'a ObjectDetails),
-    Tag(VersionId, &'a Tags),
-    /// With versioning, that adds a delete marker.
-    Delete,
+    /// Of an object.
+    Copy(&'a KeyVersion),
+    /// If it `adopts` the twin, that counts as a copy of the original from now on.
+    Tag {
+        twin: VersionId,
+        original: &'a KeyVersion,
+        adopts: bool,
+    },
+    /// With versioning, that adds a delete marker. The original may have none.
+    Delete(Option<&'a KeyVersion>),
     DeleteVersion(VersionId),
+}
+
+impl<'a> Step<'a> {
+    /// The version of the original that it gives the copy.
+    pub fn added(&self) -> Option<&'a KeyVersion> {
+        match *self {
+            Step::Copy(it) | Step::Delete(Some(it)) => Some(it),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -81,15 +103,14 @@ impl Planner<'_> {
         for (version, &twin) in wanted.iter().zip(&twins) {
             let twin = &copy[twin];
             plan.is_inexact |= !is_exact(twin, version);
-            if let Some((ours, theirs)) = version.object.as_ref().zip(twin.object.as_ref())
-                && ours.attributes.tags != theirs.attributes.tags
-            {
-                plan.steps.push(Step::Tag(twin.version, &ours.attributes.tags));
-            }
+            plan.steps.extend(self.tagging(original, version, twin));
         }
         // Versions can only be added at the end. So all that follow the first missing one are added.
         let missing = wanted[twins.len()..].iter();
-        plan.steps.extend(missing.map(|it| it.object.as_ref().map_or(Step::Delete, Step::Copy)));
+        plan.steps.extend(missing.map(|&it| match it.object {
+            Some(_) => Step::Copy(it),
+            None => Step::Delete(Some(it)),
+        }));
 
         let unmatched = (0..copy.len()).filter(|at| twins.binary_search(at).is_err());
         let mut doomed = BTreeSet::from_iter(unmatched.filter(|&at| self.may_remove(&copy[at])));
@@ -103,13 +124,40 @@ impl Planner<'_> {
             if let Some(marker) = marker {
                 doomed.remove(&marker);
             } else if would_come_back || deletions.displaced.contains(&left.id) {
-                plan.steps.push(Step::Delete);
+                plan.steps.push(Step::Delete(None));
             } else {
                 plan.is_in_doubt = deletions.doubtful.contains(&left.id);
             }
         }
         plan.steps.extend(doomed.iter().map(|&at| Step::DeleteVersion(copy[at].version)));
         plan
+    }
+
+    /// Two sites may have come to the same value or tags by different edits. Unless the copy is told so, the
+    /// original's next edit would be a conflict.
+    fn tagging<'a>(
+        &self,
+        all: &[KeyVersion],
+        original: &'a KeyVersion,
+        twin: &KeyVersion,
+    ) -> Option<Step<'a>> {
+        let (ours, theirs) = original.object.as_ref().zip(twin.object.as_ref())?;
+        let (new, old) =
+            (Value::of(original, self.clusters.copy), Value::of(twin, self.clusters.original));
+        let may_tell =
+            |new, old| !self.refusals.provenance && new != Writer::Peer && old != Writer::Peer;
+        let adopts = may_tell(new.writer, old.writer)
+            && all.last().is_some_and(|it| it.version == original.version)
+            && !all.iter().any(|it| self.is_copy_of(twin, it));
+        let adopts_tags = may_tell(new.tags.writer, old.tags.writer)
+            && old.tags.writer == Writer::Other
+            && old.tags.id != new.tags.id;
+        (adopts || adopts_tags || ours.attributes.tags != theirs.attributes.tags)
+            .then_some(Step::Tag { twin: twin.version, original, adopts })
+    }
+
+    fn is_copy_of(&self, copy: &KeyVersion, original: &KeyVersion) -> bool {
+        Value::of(original, self.clusters.copy).stands_for(&Value::of(copy, self.clusters.original))
     }
 
     /// Where the copy has the first so many of these versions.
@@ -125,7 +173,10 @@ impl Planner<'_> {
             }
             let alike = || (start..end).rev().filter(|&at| has_value_of(&copy[at], version));
             let twin = alike()
-                .find(|&at| is_exact(&copy[at], version))
+                .find(|&at| {
+                    self.is_copy_of(&copy[at], version) && !self.can_do_better(&copy[at], version)
+                })
+                .or_else(|| alike().find(|&at| is_exact(&copy[at], version)))
                 .or_else(|| alike().find(|&at| !self.can_do_better(&copy[at], version)))
                 // It isn't worth adding all the later ones again.
                 .or_else(|| alike().next().filter(|_| !twins.is_empty()));
@@ -148,7 +199,7 @@ impl Planner<'_> {
 
     fn may_remove(&self, version: &KeyVersion) -> bool {
         self.deletions.is_some_and(|it| it.removed.contains(&id_of(version)))
-            && !self.refusals.locked.contains(&version.version)
+            && !self.refusals.kept.contains(&version.version)
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use futures::TryStreamExt;
 use protocol::{
+    edits::RowId,
     events::{EventKind, EventPage, ListedEvent},
     fixity::Date,
     objects::{ObjectPage, VersioningStatus},
@@ -17,7 +18,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use super::{
     checkpoint::{self, Checkpoint},
-    conflicts::Conflicts,
+    evidence::Evidence,
     history::History,
     key::Copier,
     keys::{Keys, Left, bring_in_step},
@@ -25,14 +26,21 @@ use super::{
     meters::{Meters, uptime},
     rebuilt::Rebuild,
     removals::LaterRemovals,
+    settings::copy_settings,
     sites::{Buckets, Sites},
 };
 use crate::{failure::Failures, output::Output, transfer::SendWindow};
 
 const RETRY_KEYS_EVERY: Duration = Duration::from_secs(10);
 
-/// With so many keys waiting for a retry, it takes on no others. Those that wait for a rule don't count.
+/// With so many keys waiting for a retry, it takes on no others. Those that are stuck don't count.
 const MOST_FAILED: usize = 10_000;
+
+/// A retry takes so many of the keys that are stuck, in turn. An event that names one has it compared at once.
+const STUCK_AT_ONCE: usize = 256;
+
+/// A checkpoint with many failed keys is saved less often, so that it takes no more than this part of the time.
+const SAVING_SHARE: u32 = 10;
 
 /// A cluster refuses a call that has been held up for an hour. The rest is for the clocks.
 const HELD_UP_SECONDS: u64 = 4000;
@@ -54,12 +62,21 @@ pub struct Place {
     checkpoint: Checkpoint,
     rebuild: Option<Rebuild>,
     later_removals: Mutex<LaterRemovals>,
-    conflicts: Conflicts,
+    evidence: Evidence,
     /// Those of the checkpoint's failed keys that only wait for the next round.
     deferred: Vec<String>,
     retry_at: Instant,
+    /// The stuck keys after this are the next to be tried again.
+    retried_to: String,
+    save_at: Instant,
     /// The copy's objects after this are the next to be searched for lost ones, which leave no event.
     searched_to: String,
+}
+
+impl Place {
+    pub fn has_deferred_keys(&self) -> bool {
+        !self.deferred.is_empty()
+    }
 }
 
 /// The keys of a round, and the checkpoint that follows it.
@@ -73,19 +90,36 @@ impl Round {
         let earlier = || self.next.failed.remove(key).unwrap_or_default();
         self.keys.entry(key.into()).or_insert_with(earlier)
     }
+
+    /// Gives the last of the stuck keys that it has taken, unless it has reached their end.
+    fn retry(&mut self, after: &str) -> Option<String> {
+        let failed = &self.next.failed;
+        let stuck = failed.iter().filter(|it| it.1.is_stuck && it.0.as_str() > after);
+        let mut keys = Vec::from_iter(stuck.take(STUCK_AT_ONCE).map(|it| it.0.clone()));
+        let last = keys.get(STUCK_AT_ONCE - 1).cloned();
+        keys.extend(failed.iter().filter(|it| !it.1.is_stuck).map(|it| it.0.clone()));
+        keys.iter().for_each(|key| _ = self.examine(key));
+        last
+    }
 }
 
 impl Mirror<'_> {
     pub async fn once(&self) -> Result<()> {
         let (mut place, mut failures) = (None, Failures::default());
-        while self.round(&mut place, &mut failures).await? {}
+        while self.round(&mut place, false, &mut failures).await? {}
         failures.into_result()
     }
 
     /// Takes a page of each cluster's events and a page of keys. Says whether there are more.
-    pub async fn round(&self, place: &mut Option<Place>, failures: &mut Failures) -> Result<bool> {
+    /// If the caller `has_more_passes`, a key that waits for another is left for the next.
+    pub async fn round(
+        &self,
+        place: &mut Option<Place>,
+        has_more_passes: bool,
+        failures: &mut Failures,
+    ) -> Result<bool> {
         let Mirror { ref sites, passes_deletions, window, meters, output, .. } = *self;
-        let (Sites { from, to, bucket, prefix }, began) = (sites, uptime());
+        let (Sites { from, to, bucket, prefix, .. }, began) = (sites, uptime());
         let mut buckets = sites.buckets().await?;
         let generations = [&buckets.original, &buckets.copy].map(|it| &it.generation);
         let path = checkpoint::path_for(&(generations, &bucket.name, prefix, passes_deletions));
@@ -106,12 +140,9 @@ impl Mirror<'_> {
 
         let mut round = Round { keys: Keys::new(), next: place.checkpoint.clone() };
         place.deferred.iter().for_each(|key| _ = round.examine(key));
-        let has_room =
-            round.next.failed.values().filter(|it| !it.has_expired).count() < MOST_FAILED;
+        let has_room = round.next.failed.values().filter(|it| !it.is_stuck).count() < MOST_FAILED;
         let (is_retry, mut has_more) = (place.retry_at <= Instant::now(), false);
-        if is_retry {
-            round.keys.append(&mut round.next.failed);
-        }
+        let retried_to = is_retry.then(|| round.retry(&place.retried_to).unwrap_or_default());
         let of_copy = bucket.events(to, prefix, Some(round.next.copys_cursor), None).await?;
         let (copys_clock, mut searched_to) = ((of_copy.now, Instant::now()), None);
         if has_room {
@@ -120,6 +151,13 @@ impl Mirror<'_> {
             let since = is_first.then_some(HELD_UP_SECONDS);
             let page = bucket.events(from, prefix, round.next.cursor, since).await?;
             self.note_events(&mut round, &page, buckets, place.rebuild.as_ref());
+            // Or the objects that follow would lack a new default retention.
+            let is_setting = |it: &ListedEvent| {
+                it.cursor > round.next.began && it.event.what == EventKind::ConfigureBucket
+            };
+            if sites.is_everything && page.events.iter().any(is_setting) {
+                copy_settings(sites, self.overwrites, meters).await?;
+            }
             of_copy
                 .events
                 .iter()
@@ -153,7 +191,8 @@ impl Mirror<'_> {
             buckets,
             rebuild: place.rebuild.as_ref(),
             later_removals: &place.later_removals,
-            conflicts: Some(&place.conflicts).filter(|_| !self.overwrites),
+            evidence: Some(&place.evidence).filter(|_| !self.overwrites),
+            read_after: round.next.cursor.max(Some(round.next.began)).expect("it has one"),
             passes_deletions,
             known_since,
             copys_clock,
@@ -163,7 +202,7 @@ impl Mirror<'_> {
         };
         let Round { keys, mut next } = round;
         let Left { failed, deferred } =
-            bring_in_step(&copier, sites, keys, has_more, failures).await?;
+            bring_in_step(&copier, sites, keys, (has_more, has_more_passes), failures).await?;
         place.deferred = deferred.keys().cloned().collect();
         deferred
             .into_iter()
@@ -174,11 +213,12 @@ impl Mirror<'_> {
                 .for_each(|(key, history)| _ = next.failed.entry(key).or_insert(history));
             if has_room && !has_more && next.failed.is_empty() {
                 *meters.in_step_at.lock() = Some(began);
-                place.conflicts.free_memory();
+                place.evidence.free_memory();
             }
         }
         meters.failed_keys.set(next.failed.len() as i64);
-        if is_retry {
+        if let Some(key) = retried_to {
+            place.retried_to = key;
             place.retry_at = Instant::now() + RETRY_KEYS_EVERY;
         }
         if let Some(key) = searched_to {
@@ -186,8 +226,10 @@ impl Mirror<'_> {
         }
         // First, so that a full disk doesn't keep it at one page.
         place.checkpoint = next;
-        if self.follow {
+        let saving = Instant::now();
+        if self.follow && (place.save_at <= saving || place.checkpoint.failed.len() < MOST_FAILED) {
             checkpoint::save(&place.checkpoint, &path)?;
+            place.save_at = saving + saving.elapsed() * SAVING_SHARE;
         }
         Ok(has_more)
     }
@@ -223,7 +265,7 @@ impl Mirror<'_> {
     }
 
     async fn begin(&self, buckets: &Buckets, path: &Path) -> Result<Place> {
-        let Sites { from, to, bucket, prefix } = &self.sites;
+        let Sites { from, to, bucket, prefix, .. } = &self.sites;
         let rebuild = match buckets.is_rebuilt && self.passes_deletions {
             true => Some(Rebuild::study(&self.sites, buckets).await?),
             false => None,
@@ -241,6 +283,9 @@ impl Mirror<'_> {
                 versioned_since: None,
             },
         };
+        let is_settled = checkpoint.compared_to.is_none() && checkpoint.failed.is_empty();
+        let since_1970 = checkpoint.copys_cursor.row().since(RowId::default());
+        let settled_at = is_settled.then_some(Date(since_1970.as_millis() as u64));
         // A mirror that was killed may have left some.
         let spares: Vec<ObjectPage> =
             bucket.pages(to, &spare_folder(prefix), "").try_collect().await?;
@@ -252,9 +297,11 @@ impl Mirror<'_> {
             checkpoint,
             rebuild,
             later_removals: Mutex::default(),
-            conflicts: Conflicts::new(&self.sites, buckets).await?,
+            evidence: Evidence::new(buckets, settled_at),
             deferred: vec![],
             retry_at: Instant::now(),
+            retried_to: String::new(),
+            save_at: Instant::now(),
             searched_to,
         })
     }

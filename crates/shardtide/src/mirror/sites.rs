@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
-    ContentId, EventCursor, Grant, VersionId,
+    ClusterId, ContentId, EventCursor, Grant, VersionId,
     catalog::Tags,
     events::{EventKind, EventPage, ListedEvent},
     fixity::Date,
@@ -27,13 +27,23 @@ pub struct Sites<'a> {
     pub to: Api,
     pub bucket: &'a Bucket,
     pub prefix: &'a str,
+    /// The other buckets are mirrored too, and so are its settings.
+    pub is_everything: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Clusters {
+    pub original: ClusterId,
+    pub copy: ClusterId,
 }
 
 pub struct Buckets {
     pub original: BucketDetails,
     pub copy: BucketDetails,
+    pub clusters: Clusters,
     /// When the original was made.
     pub created: Date,
+    pub copy_created: Date,
     /// Whether the original's ledger has ever been rebuilt.
     pub is_rebuilt: bool,
     /// Where the original's events show it to have been given versioning, if it has and that matters.
@@ -44,6 +54,11 @@ impl<'a> Sites<'a> {
     pub fn without_retries(&self) -> Sites<'a> {
         let [from, to] = [&self.from, &self.to].map(|it| it.retrying_for(Duration::ZERO));
         Sites { from, to, ..*self }
+    }
+
+    pub fn in_bucket<'b>(&self, bucket: &'b Bucket) -> Sites<'b> {
+        let (from, to) = (self.from.clone(), self.to.clone());
+        Sites { from, to, bucket, prefix: "", is_everything: self.is_everything }
     }
 
     /// An edit of the copy's key that changes nothing. After it the copy refuses any call for that key
@@ -135,12 +150,15 @@ impl<'a> Sites<'a> {
             }
         })?;
         ensure!(original.generation != copy.generation, usage("--to names the same cluster"));
-        let (last_rebuild, created) =
-            original.rebuild_and_creation().context("the original's generation makes no sense")?;
+        let parts = |it: &BucketDetails| it.cluster().zip(it.rebuild_and_creation());
+        let ((from, (last_rebuild, created)), (to, (_, copy_created))) =
+            parts(&original).zip(parts(&copy)).context("a bucket's generation makes no sense")?;
         Ok(Buckets {
             original,
             copy,
+            clusters: Clusters { original: from, copy: to },
             created,
+            copy_created,
             is_rebuilt: last_rebuild.0 != 0,
             versioned_since: None,
         })

@@ -12,8 +12,12 @@ pub const GRID: &str = "--nodes 5 --shards 20 --tolerate 4 --code grid";
 
 fn python(script: &str, class: &str) {
     let (from, to) = Cluster::two(GRID, GRID);
+    python_between(&from, &to, script, class);
+}
+
+fn python_between(from: &Cluster, to: &Cluster, script: &str, class: &str) {
     let (folder, second) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), to.path("cluster"));
-    shell(&from, &format!("SECOND_CLUSTER={second:?} python3 -B '{folder}/{script}' {class}"));
+    shell(from, &format!("SECOND_CLUSTER={second:?} python3 -B '{folder}/{script}' {class}"));
 }
 
 fn keys(cluster: &Cluster) -> Vec<String> {
@@ -55,6 +59,16 @@ fn nor_is_a_deletion_at_the_copy() {
     python("mirror_conflicts.py", "Deletions");
 }
 
+#[test]
+fn what_a_mirror_has_written_is_told_from_an_editors_work() {
+    python("mirror_conflicts.py", "Provenance");
+}
+
+#[test]
+fn in_step_is_true_of_the_whole_cluster() {
+    python("mirror_conflicts.py", "Everything");
+}
+
 macro_rules! random_histories {
     ($($kind:ident),*) => {
         mod random_histories {$(
@@ -64,6 +78,31 @@ macro_rules! random_histories {
             }
         )*}
     };
+}
+
+/// The second site's clocks are off by so much.
+fn edit_both_sites(kind: &str, skew: &str) {
+    let (from, to) = Cluster::two(GRID, GRID);
+    to.kill(&to.names());
+    let mut start = to.command("local up --dir cluster --detach");
+    start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", skew);
+    Ran::of(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1")).ok();
+    python_between(&from, &to, "mirror_histories.py", &format!("BothSites.test_{kind}"));
+}
+
+#[test]
+fn no_edit_at_either_site_is_undone_without_versioning() {
+    edit_both_sites("plain", "+10m");
+}
+
+#[test]
+fn no_edit_at_either_site_is_undone_if_only_the_copy_has_versioning() {
+    edit_both_sites("plain_to_versioned", "+0");
+}
+
+#[test]
+fn no_edit_at_either_site_is_undone_with_versioning() {
+    edit_both_sites("versioned", "-10m");
 }
 
 random_histories!(plain, plain_to_versioned, plain_to_locked, versioned, suspended, locked);

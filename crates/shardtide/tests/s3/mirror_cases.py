@@ -333,6 +333,14 @@ class InStep(Sites):
         self.assertIn("another date or ETag", self.mirror())
 
     def test_the_follower_mends_what_a_late_mirror_deletes_from_the_copy(self):
+        def as_while_deleted(_, path, __, forward):
+            code, headers, body = forward()
+            if "/references" in path:
+                body = json.dumps(json.loads(body) | {"names": []}).encode()
+            elif path.endswith("/versions?key=a"):
+                body = b'{"versions": []}'
+            return code, [it for it in headers if it[0] != "content-length"], body
+
         self.put("a", b"master")
         ORIGINAL.delete_object(**self.at("a"))
         self.put("a", b"master")
@@ -340,7 +348,7 @@ class InStep(Sites):
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
         self.put("later", b"so the first comparison is over")
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
-        COPY.delete_object(**self.at("a"))
+        self.assertIn("delete s3://", self.mirror("--delete", "--overwrite", "--endpoint", relay(CLUSTER, as_while_deleted), prefix="a"))
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
 
     def test_a_version_that_is_refused_for_good_holds_up_no_later_one(self):

@@ -33,6 +33,7 @@ def forgetting(site, is_forgotten=lambda _: True):
     return relay(site, gate)
 
 
+BACK = "--endpoint", SECOND["gateways"][0], "--token", SECOND["token"], "--to-token", CLUSTER["token"]
 EDITORS_TOKEN = new_token()
 EDITOR = client(SECOND["s3"]["endpoints"][0], json.loads(at_copy("token", "s3", "--json", token=EDITORS_TOKEN)))
 
@@ -145,8 +146,7 @@ class Values(Conflicts):
         for key in "cut", "both":
             self.save(key, b"master")
         self.put("both", b"another")
-        back = "--endpoint", SECOND["gateways"][0], "--token", SECOND["token"], "--to-token", CLUSTER["token"]
-        self.mirror(*back, to=CLUSTER["gateways"][0], code=1)
+        self.mirror(*BACK, to=CLUSTER["gateways"][0], code=1)
         self.assertEqual(self.values(ORIGINAL), {"cut": b"master", "both": b"another"})
 
     def test_a_new_token_on_a_new_machine_goes_on_though_the_copys_events_have_expired(self):
@@ -229,18 +229,22 @@ class Deletions(Conflicts):
         EDITOR.delete_object(**self.at("cut"), VersionId=COPY.head_object(**self.at("cut"))["VersionId"])
         self.assert_stays({"cut": b"draft"})
 
-    def test_what_the_original_saves_afterwards_is_copied(self):
+    def test_also_if_the_original_saves_without_having_seen_it(self):
+        EDITOR.delete_object(**self.at("cut"))
+        self.put("cut", b"master")
+        self.assert_stays({})
+
+    def test_what_the_original_saves_after_deleting_it_too_is_copied(self):
         for body in b"draft", b"master":
-            EDITOR.delete_object(**self.at("cut"))
-            time.sleep(1)
+            for site in EDITOR, ORIGINAL:
+                site.delete_object(**self.at("cut"))
             self.put("cut", body)
             self.mirror()
             self.assertEqual(self.values(COPY), {"cut": body})
 
     def test_it_can_be_mirrored_back(self):
         EDITOR.delete_object(**self.at("cut"))
-        back = "--endpoint", SECOND["gateways"][0], "--token", SECOND["token"], "--to-token", CLUSTER["token"]
-        self.mirror("--delete", *back, to=CLUSTER["gateways"][0])
+        self.mirror("--delete", *BACK, to=CLUSTER["gateways"][0])
         self.assertIn("Changes: 0.", self.mirror())
         self.assertEqual(self.values(ORIGINAL), {})
 
@@ -280,6 +284,184 @@ class Tags(Conflicts):
             self.tag(ORIGINAL, state=state)
             self.mirror("--to-token", new_token())
             self.assertEqual(self.tags(COPY), {"state": state})
+
+
+def unrecorded(site):
+    """A way to a site on which a mirror's edits get no provenance, as with release 0.3.0."""
+    return relay(site, lambda _, __, ___, forward: forward(), without="shardtide-mirror")
+
+
+class Provenance(Conflicts):
+    def back(self, *flags, code=0):
+        return self.mirror(*flags, *BACK, to=CLUSTER["gateways"][0], code=code)
+
+    def test_the_way_back_brings_no_deleted_file_back(self):
+        self.set_versioning(ORIGINAL, COPY)
+        self.put("cut", b"unlicensed")
+        ORIGINAL.delete_object(**self.at("cut"))
+        self.mirror()
+        self.save("other", b"master")
+        self.back(code=1)
+        self.assertEqual(self.values(ORIGINAL), {"other": b"master"})
+
+    def test_nor_a_version_that_the_first_site_has_pruned(self):
+        self.set_versioning(ORIGINAL, COPY)
+        old = self.put("cut", b"old")
+        self.put("cut", b"draft")
+        self.mirror()
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=old)
+        self.save("cut", b"master")
+        self.assertIn("Changes: 1.", self.back())
+        self.assertIn("Changes: 0.", self.back())
+
+    def test_nor_a_withdrawn_cut_that_an_interrupted_run_has_left(self):
+        self.set_versioning(ORIGINAL, COPY)
+        self.put("cut", b"master")
+        self.mirror()
+        self.put("cut", b"withdrawn")
+        self.mirror()
+        self.put("cut", b"master")
+        self.back(code=1)
+        self.assertEqual(self.values(ORIGINAL), {"cut": b"master"})
+
+    def test_pruning_removes_no_editors_version_with_the_same_bytes(self):
+        self.set_versioning(ORIGINAL, COPY)
+        good = self.put("cut", b"good")
+        self.put("cut", b"bad")
+        self.mirror()
+        self.save("cut", b"good", Metadata={"approved": "yes"})
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=good)
+        self.mirror("--delete", code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"good"})
+
+    def test_an_old_removal_of_a_marker_takes_no_editors_marker(self):
+        self.set_versioning(ORIGINAL, COPY)
+        self.put("cut", b"master")
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=ORIGINAL.delete_object(**self.at("cut"))["VersionId"])
+        self.mirror("--delete")
+        COPY.delete_object(**self.at("cut"))
+        self.mirror("--delete", code=1)
+        self.assertEqual(self.values(COPY), {})
+
+    def test_an_undelete_stays_if_only_the_copy_has_versioning_and_can_be_mirrored_back(self):
+        self.set_versioning(COPY)
+        self.put("cut", b"master")
+        self.mirror()
+        ORIGINAL.delete_object(**self.at("cut"))
+        self.mirror("--delete")
+        COPY.delete_object(**self.at("cut"), VersionId=COPY.list_object_versions(Bucket=self.bucket)["DeleteMarkers"][0]["VersionId"])
+        self.mirror("--delete", code=1)
+        self.back()
+        self.assertEqual(self.values(ORIGINAL), {"cut": b"master"})
+        self.put("cut", b"recut")
+        self.mirror("--delete")
+        self.assertEqual(self.values(COPY), {"cut": b"recut"})
+
+    def test_tags_that_came_with_a_put_stay(self):
+        self.put("cut", b"master")
+        self.tag(ORIGINAL, state="draft")
+        self.mirror()
+        self.save("cut", b"master", Tagging="state=approved")
+        self.mirror(code=1)
+        self.assertEqual(self.tags(COPY), {"state": "approved"})
+
+    def test_tags_go_back_and_forth(self):
+        self.put("cut", b"master")
+        self.mirror()
+        for state in "graded", "mixed":
+            self.tag(EDITOR, state="approved")
+            self.back()
+            self.assertEqual(self.tags(ORIGINAL), {"state": "approved"})
+            self.tag(ORIGINAL, state=state)
+            self.mirror()
+            self.assertEqual(self.tags(COPY), {"state": state})
+
+    def test_a_copy_that_another_tool_has_made_is_adopted(self):
+        self.put("cut", b"draft")
+        self.save("cut", b"draft")
+        self.mirror()
+        self.put("cut", b"master")
+        self.mirror()
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_a_copy_with_no_provenance_goes_on_and_is_not_made_again(self):
+        for key in "cut", "gone", "edited":
+            self.put(key, f"draft of {key}".encode())
+        self.mirror(to=unrecorded(SECOND))
+        self.assertIn("Changes: 0.", self.mirror("--delete"))
+        self.tag(ORIGINAL, state="graded")
+        self.save("edited", b"draft of edited", Metadata={"approved": "yes"})
+        self.put("edited", b"recut")
+        ORIGINAL.delete_object(**self.at("gone"))
+        self.mirror("--delete", code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"draft of cut", "edited": b"draft of edited"})
+        self.assertEqual(self.tags(COPY), {"state": "graded"})
+
+
+class Everything(Conflicts):
+    """The clusters have no other buckets."""
+
+    def tearDown(self):
+        self.all("--overwrite")
+
+    def start_all(self, *flags, to=SECOND["gateways"][0]):
+        return self.start(*flags, to=to, url="s3://")
+
+    def all(self, *flags, code=0, **how):
+        return self.finish(self.start_all(*flags, **how), code)
+
+    def test_a_file_that_moves_to_a_bucket_that_has_had_its_turn_is_copied(self):
+        self.put("master", b"moves")
+        self.all()
+        self.put("rushes", b"slow")
+        held = Held(SECOND, "PUT", f"/{self.bucket}/object")
+        run = self.start_all("--delete", to=held.url)
+        held.wait()
+        ORIGINAL.create_bucket(Bucket="archive")
+        ORIGINAL.copy_object(Bucket="archive", Key="master", CopySource=self.at("master"))
+        ORIGINAL.delete_object(**self.at("master"))
+        held.deliver()
+        self.finish(run)
+        self.assertEqual(COPY.get_object(Bucket="archive", Key="master")["Body"].read(), b"moves")
+        self.assertEqual(self.values(COPY), {"rushes": b"slow"})
+
+    def test_two_buckets_swap_files(self):
+        here, there = self.at("cut"), {"Bucket": "other", "Key": "cut"}
+        ORIGINAL.create_bucket(Bucket="other")
+        for bodies in (b"one", b"two"), (b"two", b"one"):
+            for at, body in zip((here, there), bodies, strict=True):
+                ORIGINAL.put_object(**at, Body=body)
+            self.all("--delete")
+            self.assertEqual(self.values(COPY), {"cut": bodies[0]})
+            self.assertEqual(COPY.get_object(**there)["Body"].read(), bodies[1])
+
+    def test_settings_are_undone_in_neither_direction(self):
+        def label(site, value=None):
+            if value:
+                site.put_bucket_tagging(Bucket=self.bucket, Tagging={"TagSet": [{"Key": "vendor", "Value": value}]})
+            return site.get_bucket_tagging(Bucket=self.bucket)["TagSet"][0]["Value"]
+
+        rule = {"Status": "Enabled", "Filter": {"Prefix": "previews/"}, "Expiration": {"Days": 30}}
+        ORIGINAL.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]})
+        label(ORIGINAL, "old")
+        self.all()
+        label(ORIGINAL, "new")
+        self.all(*BACK, to=CLUSTER["gateways"][0])
+        self.assertEqual(label(ORIGINAL), "new")
+        self.assertEqual(ORIGINAL.get_bucket_lifecycle_configuration(Bucket=self.bucket)["Rules"][0]["Status"], "Enabled")
+        self.all()
+        label(COPY, "own")
+        self.all(code=1)
+        self.all(*BACK, to=CLUSTER["gateways"][0])
+        self.assertEqual([label(ORIGINAL), label(COPY)], ["own", "own"])
+
+    def test_a_longer_default_retention_is_passed_on(self):
+        self.set_versioning(ORIGINAL)
+        for days in 1, 9:
+            setting = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": days}}}
+            ORIGINAL.put_object_lock_configuration(Bucket=self.bucket, ObjectLockConfiguration=setting)
+            self.all()
+            self.assertEqual(COPY.get_object_lock_configuration(Bucket=self.bucket)["ObjectLockConfiguration"], setting)
 
 
 unittest.main()

@@ -51,8 +51,8 @@ class Sites(unittest.TestCase):
         listed = site.list_objects_v2(Bucket=self.bucket).get("Contents", [])
         return {it["Key"]: self.value(site, it["Key"]) for it in listed}
 
-    def start(self, *flags, to=SECOND["gateways"][0], prefix=""):
-        command = ["shardtide", "mirror", f"s3://{self.bucket}/{prefix}", "--to", to, *flags]
+    def start(self, *flags, to=SECOND["gateways"][0], prefix="", url=None):
+        command = ["shardtide", "mirror", url or f"s3://{self.bucket}/{prefix}", "--to", to, *flags]
         env = os.environ | {"SHARDTIDE_TO_TOKEN": SECOND["token"], "XDG_STATE_HOME": os.getcwd()}
         out = subprocess.DEVNULL if "--follow" in flags else subprocess.PIPE
         child = subprocess.Popen(command, env=env, stdout=out, text=True)

@@ -5,8 +5,8 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 
-def relay(cluster, gate):
-    """The URL of a way to a gateway. `gate(method, path, body, forward)` answers each request."""
+def relay(cluster, gate, without=None):
+    """The URL of a way to a gateway. `gate(method, path, body, forward)` answers each request, which loses the header `without`."""
 
     class Handler(BaseHTTPRequestHandler):
         def answer(self):
@@ -16,7 +16,7 @@ def relay(cluster, gate):
 
             def forward():
                 far = http.client.HTTPConnection(cluster["gateways"][0].removeprefix("http://"))
-                far.request(self.command, self.path, body, dict(self.headers))
+                far.request(self.command, self.path, body, {name: it for name, it in self.headers.items() if name != without})
                 got = far.getresponse()
                 answer = got.status, got.getheaders(), got.read()
                 far.close()

@@ -1,4 +1,5 @@
 use itertools::Itertools;
+use protocol::{ClusterId, objects::ObjectDetails};
 
 use super::*;
 
@@ -19,17 +20,19 @@ fn words(history: &str) -> Vec<String> {
     words
 }
 
-fn versions(words: &[String]) -> Vec<KeyVersion> {
+/// No two sites have the same IDs.
+fn versions(words: &[String], site: u8) -> Vec<KeyVersion> {
     let version = |(nth, word): (u8, &String)| {
         let letter = word.as_bytes()[0];
-        let (version, lost) = (VersionId([nth; 16]), letter.is_ascii_uppercase());
+        let (mut version, lost) = (VersionId([nth; 16]), letter.is_ascii_uppercase());
+        version.0[15] = site;
         let modified = Date(word.chars().find_map(|it| it.to_digit(10)).unwrap_or(0).into());
         let object = id(letter).map(|id| {
             let ((key, size, attributes), etag) = (Default::default(), word.matches('\'').join(""));
             let summary = ObjectSummary { key, id, size, modified, etag, version, lost };
             ObjectDetails { summary, attributes, part_sizes: vec![] }
         });
-        KeyVersion { version, is_null: false, object }
+        KeyVersion { version, is_null: false, object, lineage: None }
     };
     (0..).zip(words).map(version).collect()
 }
@@ -45,24 +48,26 @@ fn states(original: &str, copy: &str, events: Events) -> Vec<String> {
         doubtful: BTreeSet::new(),
     });
     let (mut states, original, mut copy) = (vec![copy.into()], words(original), words(copy));
-    let (mut refusals, listed) = (Refusals::default(), versions(&original));
+    let (mut refusals, listed) =
+        (Refusals { provenance: true, ..Refusals::default() }, versions(&original, 0));
+    let clusters = Clusters { original: ClusterId([1; 16]), copy: ClusterId([2; 16]) };
     loop {
         let (deletions, known_since, now) = (deletions.as_ref(), Date(1), Date(8));
-        let planner = Planner { deletions, refusals: &refusals, known_since, now };
-        let mut left = versions(&copy);
+        let planner = Planner { deletions, refusals: &refusals, known_since, now, clusters };
+        let mut left = versions(&copy, 1);
         left.retain(|it| copy[it.version.0[0] as usize] != " ");
         match planner.plan(&listed, &left).steps.first() {
             None => return states,
-            Some(Step::Copy(it)) if it.summary.lost => {
-                refusals.skipped.insert(it.summary.version);
+            Some(Step::Copy(it)) if summary(it).unwrap().lost => {
+                refusals.skipped.insert(it.version);
             }
-            Some(Step::Copy(it)) => copy.push(original[it.summary.version.0[0] as usize].clone()),
-            Some(Step::Delete) => copy.push("-".into()),
+            Some(Step::Copy(it)) => copy.push(original[it.version.0[0] as usize].clone()),
+            Some(Step::Delete(_)) => copy.push("-".into()),
             Some(&Step::DeleteVersion(it)) if copy[it.0[0] as usize].ends_with('!') => {
-                refusals.locked.insert(it);
+                refusals.kept.insert(it);
             }
             Some(Step::DeleteVersion(it)) => copy[it.0[0] as usize] = " ".into(),
-            Some(Step::Tag(..)) => panic!("none has tags"),
+            Some(Step::Tag { .. }) => panic!("none has tags"),
         }
         states.push(copy.concat().replace(' ', ""));
         assert!(states.len() < 20, "{original:?} {states:?}");
