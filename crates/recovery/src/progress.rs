@@ -206,7 +206,7 @@ impl Abandoned {
     }
 }
 
-/// They come in the order of [`Rebuild::step`](crate::Rebuild::step). Each has the place from which
+/// They come in the order of [`Rebuild::step`](crate::rebuild::Rebuild::step). Each has the place from which
 /// its next page begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
