@@ -95,6 +95,7 @@ impl Decide for CommitBlob {
             prefetches = prefetches_of_blob(self.id);
             prefetches.push(Prefetch::stripes_of(source.upload.into()));
             if let Some(id) = source.multipart {
+                prefetches.push(Prefetch::takedown(self.id));
                 prefetches
                     .extend([Prefetch::note(Note::of_resumed(id)), Prefetch::upload_charge(id)]);
                 prefetches
@@ -209,6 +210,9 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
                 txn.admit_put(&naming.name, naming.object.size, upload, is_passed).await?;
             }
         }
+    }
+    if let Some(upload) = upload {
+        txn.refuse_if_copied_from_takedown(id, upload).await?;
     }
     let has_sent = source.is_some();
     let created = match source {
@@ -606,8 +610,9 @@ impl Decide for Undelete {
         if self.versions.len() > DeleteObjects::MOST_KEYS {
             return Err(RpcError::invalid("those are too many keys for one transaction").into());
         }
-        for Restoration { key, .. } in &self.versions {
-            txn.admit_undelete(&Name { bucket: self.bucket.clone(), key: key.clone() }).await?;
+        for Restoration { key, version, .. } in &self.versions {
+            let name = Name { bucket: self.bucket.clone(), key: key.clone() };
+            txn.admit_undelete(&name, *version).await?;
         }
         let (bucket, mut answers) = (txn.undelete_bucket(&self.bucket).await?, vec![]);
         txn.prefetch_blobs_of(&self).await?;

@@ -173,11 +173,18 @@ impl Coordinator {
         // The cache's time may be one that nodes were told before the command came.
         let asked = self.ledger.decide(|txn| Ok(txn.now())).await?;
         let heard = self.await_heartbeats(&call.1, asked).await?;
-        let maintain = move |txn: &mut Txn, Maintain { names, seconds }| {
-            let (time, now) = (Duration::from_secs(seconds), txn.now());
-            txn.fleet_mut().set_maintenance(&names, time, &heard?.evidence, asked, now)
-        };
-        self.apply_command(call, maintain).await
+        let (guard, Maintain { names, seconds }) = (Guard::of(&call), call.1);
+        let maintained = self.ledger.transact(guard.prefetches(), move |txn| {
+            let maintained = guard.apply_once(txn, move |txn| {
+                Box::pin(async move {
+                    let (time, now) = (Duration::from_secs(seconds), txn.now());
+                    txn.fleet_mut().set_maintenance(&names, time, &heard?.evidence, asked, now)?;
+                    txn.record_maintenance(names, time).await
+                })
+            });
+            maintained.boxed()
+        });
+        Ok(answer(maintained.await)?)
     }
 
     /// Waits for as long as more heartbeats could make the nodes that have answered enough. It gives

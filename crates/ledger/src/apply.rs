@@ -6,8 +6,8 @@
 
 use protocol::{
     ClusterVersion, CommitNumber, ContentId,
-    catalog::{Attributes, Began, Name, Note, Object, Version},
-    edits::Outcome,
+    catalog::{Attributes, Began, Clocks, Name, Note, Object, Version},
+    edits::{Outcome, REBUILT},
 };
 
 use crate::{
@@ -87,13 +87,35 @@ impl Txn {
                     self.amend_hidden(name, &new);
                 }
             }
+            Outcome::Renewed { name, version, at, began_in } => {
+                if let Some((Version::Object(mut object), attributes)) =
+                    self.version_by_id(name, *version).await?
+                {
+                    if object.began_in < *began_in {
+                        *object = object.with_began(Began::new(*began_in, None));
+                    }
+                    self.store_version(name, &(object.renewed(*at).into(), attributes), None)
+                        .await?;
+                }
+            }
+            Outcome::VersionForgotten { name, version, removed } => {
+                self.forget_version(name, *version, *removed).await?
+            }
             Outcome::Held { blob, holder, was_held: _, group } => {
                 self.insert_hold(*blob, holder, group.clone()).await?;
-                self.reprieve(*blob);
+                match holder == REBUILT {
+                    true => self.end_grace(*blob),
+                    false => self.reprieve(*blob),
+                }
             }
             Outcome::Dropped { blob, holder } => {
-                self.remove_holds(*blob, holder.as_deref()).await?
+                self.remove_holds(*blob, holder.as_deref()).await?;
+                if holder.is_none() {
+                    self.take_down(*blob);
+                }
             }
+            Outcome::HoldForgotten { blob, holder } => self.forget_hold(*blob, holder).await?,
+            Outcome::Maintenance { nodes, until } => self.store_maintenance(nodes, *until).await?,
             Outcome::Purged { blob } => {
                 self.note_as_deleted(*blob);
                 if self.fleet().version < ClusterVersion::V13 {
@@ -133,21 +155,20 @@ impl Txn {
                 return Ok(());
             }
         }
-        self.record(outcome);
+        if self.fleet().version >= ClusterVersion::V14 || !outcome.takes_version_14() {
+            self.record(outcome);
+        }
         events.into_iter().for_each(|event| self.record_event(event));
         Ok(())
     }
 
-    /// For a put that is confirmed with the object that its key has. No upload that began earlier may replace
-    /// that now. It is not in the record of edits, so a rebuild has it only from its backup.
+    /// For a put that is confirmed with the object that its key has. That object's days begin anew, and no
+    /// upload that began earlier may replace it now.
     pub async fn count_as_sent_in(&mut self, name: &Name, began_in: CommitNumber) -> Result<()> {
-        if let Some((object, attributes)) = self.object(name).await?
-            && object.began_in < began_in
-        {
-            self.remove_object(name).await?;
-            self.insert_object(name, &object.with_began(Began::new(began_in, None)), &attributes);
-        }
-        Ok(())
+        let Some((object, _)) = self.object(name).await? else { return Ok(()) };
+        let at = Clocks { date: self.effect_date().into(), ledger: self.now() };
+        self.apply(Outcome::Renewed { name: name.clone(), version: object.version(), at, began_in })
+            .await
     }
 
     pub(crate) fn insert_object(&mut self, name: &Name, object: &Object, attributes: &Attributes) {
@@ -176,7 +197,7 @@ impl Txn {
         Ok(())
     }
 
-    async fn remove_holds(&mut self, id: ContentId, holder: Option<&str>) -> Result<()> {
+    pub(crate) async fn remove_holds(&mut self, id: ContentId, holder: Option<&str>) -> Result<()> {
         let dropped = self.db.query::<(String,)>(sql!(
             "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING holder",
             id.0,
@@ -188,9 +209,6 @@ impl Txn {
         // the blob.
         if !dropped.is_empty() || holder.is_none() {
             self.reconsider(id);
-        }
-        if holder.is_none() {
-            self.take_down(id);
         }
         Ok(())
     }

@@ -66,7 +66,7 @@ pub(crate) const REPLACED: &[&str] = &[
 
 macro_rules! documents {
     () => {
-        "('access', 'retention', 'forgotten', 'lacks_edits', 'least_grace_is_set')"
+        "('access', 'retention', 'forgotten', 'lacks_edits', 'least_grace_is_set', 'maintenance')"
     };
 }
 pub(crate) use documents;

@@ -179,10 +179,12 @@ impl Txn {
             Outcome::Dropped { .. } => None,
             // Nobody has asked for these.
             Outcome::Purged { .. }
+            | Outcome::VersionForgotten { .. }
+            | Outcome::HoldForgotten { .. }
             | Outcome::Saved { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. } => None,
-            Outcome::Unchanged { .. } | Outcome::Called { .. } => None,
+            Outcome::Unchanged { .. } | Outcome::Renewed { .. } | Outcome::Called { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
@@ -190,6 +192,7 @@ impl Txn {
             | Outcome::QuotaSet { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
+            | Outcome::Maintenance { .. }
             | Outcome::Setting { .. } => None,
         })
     }

@@ -90,10 +90,13 @@ async fn hidden(
     // Of a bucket that is older than the events, nothing tells what was done before those.
     let on_record = grace.max(events::KEPT_FOR);
     let is_older = date.duration_since(created).is_ok_and(|age| age > on_record);
-    let kept_for = grace.min(now.saturating_sub(Forgotten::read(db).await?.before));
+    let forgotten = Forgotten::read(db).await?;
+    let kept_for = grace.min(now.saturating_sub(forgotten.before));
     let kept_from_ms = now.saturating_sub(kept_for).as_millis() as i64;
     let last_expired = age_of_last_before(db, &bucket, kept_from_ms, kept_for, date).await?;
-    let reach = last_expired.or(is_older.then_some(on_record));
+    let replayed = forgotten.through.map(Into::into).filter(|&it| it >= created);
+    let replayed = replayed.map(|it| date.duration_since(it).unwrap_or_default());
+    let reach = last_expired.or(is_older.then_some(on_record)).into_iter().chain(replayed).min();
     let (versions, has_more_for_admins, next) = Default::default();
     let now = date.into();
     let mut page = HiddenPage {

@@ -40,8 +40,9 @@ pub(crate) async fn found_blob(db: &mut SqlConnection, id: ContentId) -> Result<
     let blob =
         Some(blobs::assemble(db, id, row, &owned).await?).filter(|it| !it.stripes.is_empty());
     let has = |mark| others.iter().any(|it| it.1 == mark);
-    let is_taken_down = has(GRACE) && has(TAKEDOWN);
-    Ok(blob.map(|blob| FoundBlob { is_taken_down, ..FoundBlob::new(blob, has(GRACE)) }))
+    // One that a rebuild holds has no grace, and yet no lookup of it is to be trusted for long.
+    let (is_taken_down, is_in_grace) = (has(TAKEDOWN), has(GRACE) || has(TAKEDOWN));
+    Ok(blob.map(|blob| FoundBlob { is_taken_down, ..FoundBlob::new(blob, is_in_grace) }))
 }
 
 impl Txn {

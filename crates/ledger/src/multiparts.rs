@@ -117,6 +117,16 @@ impl Txn {
         self.value(Prefetch::part(id, number)).await
     }
 
+    pub(crate) async fn has_a_copied_part(&mut self, id: MultipartId) -> Result<bool> {
+        let select = sql!("SELECT body FROM parts WHERE multipart = $1", id.0);
+        for (body,) in self.db.query::<(Vec<u8>,)>(select).await? {
+            if decode::<Part>(&body)?.is_copy {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
     pub async fn add_part(&mut self, id: MultipartId, part: &Part, from: Owner) -> Result<()> {
         let replaced = self.part(id, part.number).await?.map_or(vec![], |it| it.stripes);

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use protocol::{catalog::Retention, edits::Outcome};
+use protocol::{catalog::Retention, edits::Outcome, fixity::Date};
 use serde::{Deserialize, Serialize};
 
 use crate::{Prefetch, Result, Txn, connection::SqlConnection, sql::sql, txn};
@@ -34,6 +34,9 @@ pub(crate) struct Keeping {
 pub(crate) struct Forgotten {
     /// What was hidden before this time of the ledger's may be gone.
     pub before: Duration,
+    /// So may what was removed up to this date. A replay hides all anew, and then forgets only some.
+    #[serde(default)]
+    pub through: Option<Date>,
 }
 
 impl Forgotten {
@@ -135,7 +138,18 @@ impl Txn {
     async fn note_forgotten_before(&mut self, before: Duration) -> Result<()> {
         let known: Forgotten = self.document(Forgotten::DOCUMENT).await?.unwrap_or_default();
         if before > known.before {
-            self.set_short_document(Forgotten::DOCUMENT, &Forgotten { before });
+            self.set_short_document(Forgotten::DOCUMENT, &Forgotten { before, ..known });
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn note_forgotten_through(&mut self, removed: Date) -> Result<()> {
+        let known: Forgotten = self.document(Forgotten::DOCUMENT).await?.unwrap_or_default();
+        if Some(removed) > known.through {
+            self.set_short_document(
+                Forgotten::DOCUMENT,
+                &Forgotten { through: Some(removed), ..known },
+            );
         }
         Ok(())
     }

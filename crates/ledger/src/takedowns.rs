@@ -1,10 +1,11 @@
 //! Blobs that an admin has taken down, by dropping everybody's holds when they had no name.
 //!
 //! Such a blob has its grace like any other, but only for admins. To other tokens it is deleted already.
+//! Only a hold or a name that somebody gives it ends that, and so no hold of a rebuild's.
 
-use protocol::{ClusterVersion, ContentId, Right, catalog::CatalogError};
+use protocol::{ClusterVersion, ContentId, MultipartId, Right, catalog::CatalogError};
 
-use crate::{Prefetch, Result, Txn, holds::is_referenced, sql::sql};
+use crate::{Prefetch, Result, Txn, sql::sql};
 
 impl Prefetch {
     pub fn takedown(id: ContentId) -> Prefetch {
@@ -13,14 +14,13 @@ impl Prefetch {
 }
 
 impl Txn {
-    /// Unless something refers to the blob.
+    /// For a blob whose holds have just been dropped. Unless it has a name.
     pub(crate) fn take_down(&mut self, id: ContentId) {
         if self.fleet().version >= ClusterVersion::V13 {
-            let insert = concat!(
-                "INSERT INTO takedowns SELECT $1 WHERE NOT ",
-                is_referenced!(),
-                " ON CONFLICT DO NOTHING"
-            );
+            let insert = "INSERT INTO takedowns SELECT $1
+                          WHERE NOT EXISTS (SELECT 1 FROM objects WHERE blob = $1)
+                            AND NOT EXISTS (SELECT 1 FROM kept_versions WHERE blob = $1)
+                          ON CONFLICT DO NOTHING";
             self.db.write_keys(sql!(insert, id.0)).forget(&Prefetch::takedown(id));
         }
     }
@@ -34,6 +34,18 @@ impl Txn {
 
     pub async fn is_taken_down(&mut self, id: ContentId) -> Result<bool> {
         Ok(!self.db.read(Prefetch::takedown(id)).await?.is_empty())
+    }
+
+    /// For the completion of an upload in parts. Its sender has not sent those that were copied.
+    pub async fn refuse_if_copied_from_takedown(
+        &mut self,
+        id: ContentId,
+        upload: MultipartId,
+    ) -> Result<()> {
+        match self.is_taken_down(id).await? && self.has_a_copied_part(upload).await? {
+            true => self.refuse_if_taken_down(id).await,
+            false => Ok(()),
+        }
     }
 
     /// For an edit that would give a blob a reference without sending its bytes.

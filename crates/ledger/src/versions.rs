@@ -10,14 +10,16 @@ use protocol::{
         Restoration, Undelete, Undoing, Version, VersionName, Versioning,
     },
     edits::{Outcome, Premise},
+    fixity::Date,
+    usage::Payer,
 };
 use serde::de::DeserializeOwned;
 use sqlx::query_as;
 
 use crate::{
-    Prefetch, Reader, Result, Txn, encode,
+    Prefetch, Reader, Result, Txn, decode, encode,
     holds::DELETED,
-    kept_versions::{StoredVersion, beyond_versions},
+    kept_versions::{SUFFIX, StoredVersion, beyond_versions},
     sql::sql,
     usage::{Table, is_only_hidden},
     walk::path,
@@ -36,6 +38,12 @@ const MOST_COUNTED: i64 = 100_000;
 /// No key has a NUL, so these sort by key and then by version.
 pub(crate) fn row_id(bucket: &str, key: &str, version: VersionId) -> Vec<u8> {
     [&path(bucket, key)[..], &[0], &version.0].concat()
+}
+
+fn name_in(row_id: &[u8]) -> Name {
+    let path = String::from_utf8_lossy(&row_id[..row_id.len() - SUFFIX]);
+    let (bucket, key) = path.split_once('/').unwrap_or_default();
+    Name { bucket: bucket.into(), key: key.into() }
 }
 
 impl Prefetch {
@@ -146,7 +154,7 @@ impl Txn {
         self.db.write_keys(update).forget(&Prefetch::version(name, version.id()));
     }
 
-    /// For a version that a replay makes current again.
+    /// For a version that a replay makes current again, or forgets.
     pub(crate) async fn unhide(&mut self, name: &Name, version: VersionId) -> Result<()> {
         self.count_out_if_replayed(name, version).await?;
         let delete =
@@ -226,7 +234,7 @@ impl Txn {
         let attributes = still_there.map_or(attributes, |(_, attributes)| attributes);
         let current = self.object(&name).await?;
         if current.as_ref().is_some_and(|it| is_same(it, &object, &attributes)) {
-            return Ok(());
+            return self.count_as_sent_in(&name, Default::default()).await;
         }
         let newest = self.version(&name, None).await?;
         let last_hidden = self.db.read(Prefetch::last_hidden(&name)).await?;
@@ -267,8 +275,12 @@ impl Txn {
             newest.is_some() && self.versioning(&name.bucket).await? != Versioning::Off;
         let modified =
             if is_other || has_versions { self.clocks().date.into() } else { object.modified };
-        let object =
-            self.next_version(name, Object { modified, multipart: None, ..object }).await?;
+        let Payer { token, group, .. } = Payer::of(&name.bucket, &object);
+        let object = Object { modified, multipart: None, ..object };
+        let mut object = self.next_version(name, object).await?.charged_to(group);
+        if self.fleet().version >= ClusterVersion::V14 {
+            object = object.first_written_by(token);
+        }
         // No upload that began before this may replace it.
         let object = object.with_began(Began::new(self.changes(), Some(self.now())));
         // In a suspended bucket it would be the null version, and so remove a noncurrent one.
@@ -278,6 +290,22 @@ impl Txn {
         } else {
             object
         })
+    }
+
+    /// What [`Txn::forget_hidden`] has done to one, for a replay.
+    pub(crate) async fn forget_version(
+        &mut self,
+        name: &Name,
+        version: VersionId,
+        removed: Date,
+    ) -> Result<()> {
+        let row: Option<(Object, Attributes, Removal)> =
+            self.value(Prefetch::version(name, version)).await?;
+        if row.is_some_and(|(.., last)| last.action.at == removed) {
+            self.unhide(name, version).await?;
+            self.note_forgotten_through(removed).await?;
+        }
+        Ok(())
     }
 
     /// Forgets some of what is past its grace. None of it was hidden before `oldest_ms`, which spares
@@ -291,6 +319,11 @@ impl Txn {
         let delete = sql!(delete, oldest_ms, self.ms_ago(grace), FORGOTTEN);
         for (id, row) in self.db.query::<(Vec<u8>, Vec<u8>)>(delete).await? {
             self.count_out_hidden(&id, &row)?;
+            if self.fleet().version >= ClusterVersion::V14 {
+                let (object, _, last): (Object, Attributes, Removal) = decode(&row)?;
+                let (name, version) = (name_in(&id), object.version());
+                self.record(Outcome::VersionForgotten { name, version, removed: last.action.at });
+            }
         }
         for delete in [
             "DELETE FROM bucket_settings WHERE bucket IN (SELECT name FROM deleted_buckets

@@ -19,8 +19,8 @@ use crate::{
     SavedBlob, Serial, TokenHash, VersionId,
     call::calls,
     catalog::{
-        Attributes, Bucket, BucketSetting, CallId, DeleteMarker, Name, Object, ObjectLock, Removal,
-        Retention, Subject, Tags,
+        Attributes, Bucket, BucketSetting, CallId, Clocks, DeleteMarker, Name, Object, ObjectLock,
+        Removal, Retention, Subject, Tags,
     },
     encrypted_rows::{self, Encryption},
     events::Event,
@@ -245,7 +245,8 @@ pub enum Outcome {
         #[serde(default)]
         group: Option<String>,
     },
-    /// With no holder, everybody's.
+    /// With no holder it is everybody's, and a takedown. Before release 0.4 that was also recorded of a blob
+    /// that had a name, which stays as it is.
     Dropped {
         blob: ContentId,
         holder: Option<String>,
@@ -337,9 +338,46 @@ pub enum Outcome {
     IssuerSet {
         issuer: Option<crate::sign_on::Issuer>,
     },
+    /// A put has found its value under the key, and is confirmed with that version. From version 14.
+    Renewed {
+        name: Name,
+        version: VersionId,
+        /// A lifecycle rule's days count from this.
+        at: Clocks,
+        began_in: CommitNumber,
+    },
+    /// A hidden version's grace has ended. From version 14.
+    VersionForgotten {
+        name: Name,
+        version: VersionId,
+        /// The date of its last removal. A replay may meet it after a later one.
+        removed: Date,
+    },
+    /// A dropped hold no longer counts towards any quota. From version 14.
+    HoldForgotten {
+        blob: ContentId,
+        holder: String,
+    },
+    /// From version 14.
+    Maintenance {
+        nodes: Vec<String>,
+        /// A date, since a rebuild sets the ledger's clock back. With none it is ended.
+        until: Option<Date>,
+    },
 }
 
 impl Outcome {
+    /// An older program can't read a row that has it.
+    pub fn takes_version_14(&self) -> bool {
+        matches!(
+            self,
+            Outcome::Renewed { .. }
+                | Outcome::VersionForgotten { .. }
+                | Outcome::HoldForgotten { .. }
+                | Outcome::Maintenance { .. }
+        )
+    }
+
     pub fn is_about(&self, asked: &Subject) -> bool {
         match (self, asked) {
             (Outcome::Unchanged { subject }, _) => subject == asked,
@@ -356,6 +394,7 @@ impl Outcome {
             | Outcome::VersionRemoved { name, .. }
             | Outcome::Tagged { name, .. }
             | Outcome::Locked { name, .. }
+            | Outcome::Renewed { name, .. }
             | Outcome::Passed { name, .. } => Some(name),
             Outcome::BucketMade { .. }
             | Outcome::BucketConfigured { .. }
@@ -374,6 +413,9 @@ impl Outcome {
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
             | Outcome::Unchanged { .. }
+            | Outcome::VersionForgotten { .. }
+            | Outcome::HoldForgotten { .. }
+            | Outcome::Maintenance { .. }
             | Outcome::Called { .. } => None,
         }
     }
@@ -416,6 +458,10 @@ impl Outcome {
             | Outcome::Locked { .. }
             | Outcome::Passed { .. }
             | Outcome::Unchanged { .. }
+            | Outcome::Renewed { .. }
+            | Outcome::VersionForgotten { .. }
+            | Outcome::HoldForgotten { .. }
+            | Outcome::Maintenance { .. }
             | Outcome::Called { .. } => None,
         }
     }
@@ -446,6 +492,10 @@ impl Outcome {
             | Outcome::VersionRemoved { .. }
             | Outcome::Tagged { .. }
             | Outcome::Unchanged { .. }
+            | Outcome::Renewed { .. }
+            | Outcome::VersionForgotten { .. }
+            | Outcome::HoldForgotten { .. }
+            | Outcome::Maintenance { .. }
             | Outcome::Called { .. } => None,
         }
     }

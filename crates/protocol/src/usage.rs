@@ -164,7 +164,10 @@ pub struct Payer {
 
 impl Payer {
     pub fn of(bucket: &str, object: &Object) -> Payer {
-        let named = object.named.as_ref().map(|it| (it.by.clone(), it.group.clone()));
+        let named = object.named.as_ref().map(|it| {
+            let token = it.first_writer.as_ref().map_or(&it.by, |first| &first.token);
+            (token.clone(), it.group.clone())
+        });
         let (token, group) = named.unwrap_or_default();
         Payer { bucket: Some(bucket.into()), token, group }
     }

@@ -57,7 +57,9 @@ impl Verdicts {
                 lock.legal_hold = lock.legal_hold.filter(|&is_on| is_on).or(was.legal_hold);
                 (attributes.lock, is_void) = (lock, lock == *was);
             }
-            if is_void && matches!(outcome, Outcome::Purged { .. }) {
+            if is_void
+                && matches!(outcome, Outcome::Purged { .. } | Outcome::VersionForgotten { .. })
+            {
                 continue;
             } else if is_void {
                 tell(format!(
@@ -131,6 +133,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         | Outcome::VersionRemoved { name, .. }
         | Outcome::Tagged { name, .. }
         | Outcome::Passed { name, .. }
+        | Outcome::Renewed { name, .. }
         | Outcome::Unchanged { subject: catalog::Subject::Key { name } }
         | Outcome::Locked { name, .. } => {
             (Whole::Bucket(name.bucket.clone()), Some(Part::Key(name.key.clone())))
@@ -155,6 +158,9 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         | Outcome::Called { .. }
         | Outcome::Revoked { .. }
         | Outcome::Purged { .. }
+        | Outcome::VersionForgotten { .. }
+        | Outcome::HoldForgotten { .. }
+        | Outcome::Maintenance { .. }
         | Outcome::Saved { .. }
         | Outcome::PieceSaved { .. }
         | Outcome::SnapshotTaken { .. } => return None,
@@ -194,7 +200,7 @@ fn tells_of(event: &Event, outcome: &Outcome) -> bool {
 
 /// The subjects of the edits that this one would undo.
 fn undoes(outcome: &Outcome) -> Vec<Subject> {
-    let is_a_change = !matches!(outcome, Outcome::Unchanged { .. });
+    let is_a_change = !matches!(outcome, Outcome::Unchanged { .. } | Outcome::Renewed { .. });
     let Some((whole, part)) = subject(outcome).filter(|_| is_a_change) else { return vec![] };
     // Those may have been changed just so that the version is kept.
     let settings = match outcome {
@@ -443,7 +449,9 @@ pub async fn judge(
             verdicts.to_take_back.extend(is_taken_back.then_some(edit));
             let stands = match outcome {
                 // Its grace may have begun anew in the copy that served.
-                Outcome::Purged { .. } => !survey.may_give_way(&row),
+                Outcome::Purged { .. } | Outcome::VersionForgotten { .. } => {
+                    !survey.may_give_way(&row)
+                }
                 _ if !losers.contains_key(&edit) => true,
                 Outcome::Locked { object, .. }
                     if !losers[&edit].is_removed && !void_versions.contains(&object.version()) =>

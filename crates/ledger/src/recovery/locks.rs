@@ -143,6 +143,10 @@ impl Txn {
             | Outcome::Passed { .. }
             | Outcome::Unchanged { .. }
             | Outcome::Called { .. }
+            | Outcome::Renewed { .. }
+            | Outcome::VersionForgotten { .. }
+            | Outcome::HoldForgotten { .. }
+            | Outcome::Maintenance { .. }
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }

@@ -254,6 +254,7 @@ impl Remains {
         *txn.fleet_mut() = Fleet { lost_blobs, spared_since: now, ..fleet(now) };
         txn.raise_to_oldest_version().await?;
         txn.raise_grace_to_least().await?;
+        txn.restore_maintenance().await?;
         if let Some(times) = lacks_edits {
             txn.set_document(LACKS_EDITS, times).await?;
         }

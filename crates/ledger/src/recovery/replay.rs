@@ -159,6 +159,12 @@ impl Remains {
                 Outcome::Named { name, object, .. } => {
                     txn.db.declare([Prefetch::version(name, object.version())])
                 }
+                Outcome::VersionForgotten { name, version, .. } => {
+                    txn.db.declare([Prefetch::version(name, *version)])
+                }
+                Outcome::HoldForgotten { blob, holder } => {
+                    txn.db.declare([Prefetch::blob(*blob), Prefetch::hold(*blob, holder)?])
+                }
                 _ => {}
             }
         }
@@ -317,6 +323,9 @@ impl Txn {
                 );
                 for (holder,) in self.db.query(select).await? {
                     self.apply(Outcome::Dropped { blob: *blob, holder: Some(holder) }).await?;
+                }
+                if holder.is_none() {
+                    self.take_down(*blob);
                 }
                 return Ok(());
             }

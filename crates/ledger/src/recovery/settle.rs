@@ -25,7 +25,7 @@ impl Txn {
         let mut purged = vec![];
         for (&id, state) in blobs.iter().zip(states) {
             match parse::<(i64, i64, Option<i64>)>(&state)?.pop() {
-                Some((_, 1, Some(_))) => self.reprieve(id),
+                Some((_, 1, Some(_))) => self.end_grace(id),
                 Some((size, 0, Some(DELETED))) => purged.push((id, size as u64)),
                 // Nothing says that it was ever let go, so its hold may be in a row that no node has.
                 Some((_, 0, None)) => self.add_hold(id, Text::new(REBUILT)?).await?,

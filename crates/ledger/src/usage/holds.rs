@@ -4,7 +4,7 @@
 use futures::FutureExt;
 use protocol::{
     ClusterVersion, ContentId,
-    edits::REBUILT,
+    edits::{Outcome, REBUILT},
     usage::{Charge, Payer, State},
 };
 use serde::{Deserialize, Serialize};
@@ -169,6 +169,15 @@ impl Txn {
         Ok(())
     }
 
+    /// What [`Txn::forget_dropped_holds`] has done to one, for a replay.
+    pub(crate) async fn forget_hold(&mut self, id: ContentId, holder: &str) -> Result<()> {
+        if let dropped @ Some(_) = self.holding(id, holder, false).await?.dropped {
+            self.refund(id, holder, Holding { held: None, dropped });
+            self.store_hold_charge(id, holder, None)?;
+        }
+        Ok(())
+    }
+
     /// Forgets some of those that are past their grace, and says whether there may be more.
     pub async fn forget_dropped_holds(&mut self) -> Result<bool> {
         let grace = self.keeping().await?.grace(self.now());
@@ -180,6 +189,9 @@ impl Txn {
             let (id, dropped) = (decode(id)?, Some(decode(body)?));
             self.db.known().forget(&Prefetch::hold(id, holder)?);
             self.refund(id, holder, Holding { held: None, dropped });
+            if self.fleet().version >= ClusterVersion::V14 {
+                self.record(Outcome::HoldForgotten { blob: id, holder: holder.clone() });
+            }
         }
         Ok(rows.len() as i64 == FORGOTTEN)
     }

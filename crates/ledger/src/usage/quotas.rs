@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use protocol::{
-    ClusterVersion, ContentId, MultipartId, Right,
-    catalog::{CatalogError, Destination, Multipart, Name, Part, VersionName},
+    ClusterVersion, ContentId, MultipartId, Right, VersionId,
+    catalog::{CatalogError, Destination, Multipart, Name, Object, Part, VersionName},
     usage::{Account, Charge, Payer, State, Usage},
 };
 
 use super::{HoldCharge, UploadCharge};
-use crate::{Error, Result, Txn};
+use crate::{Error, Prefetch, Result, Txn};
 
 fn sum(usage: Usage, account: &Account, charges: &[Charge]) -> Usage {
     let own = charges.iter().filter(|it| it.payer.accounts().any(|it| it == *account));
@@ -173,15 +173,20 @@ impl Txn {
         }
         // A token that can't overwrite adds nothing by putting the value that a key has.
         let same = self.object(name).await?.filter(|(it, _)| may_add && it.blob == *blob);
-        let charge = |(it, _): (protocol::catalog::Object, _)| {
-            -Payer::of(&name.bucket, &it).charge(State::Current, it.size)
-        };
+        let charge =
+            |(it, _): (Object, _)| -Payer::of(&name.bucket, &it).charge(State::Current, it.size);
         Ok(Vec::from_iter(same.map(charge)))
     }
 
-    pub async fn admit_undelete(&mut self, name: &Name) -> Result<()> {
+    /// The value stays charged as it was, so those accounts must have room too.
+    pub async fn admit_undelete(&mut self, name: &Name, version: VersionId) -> Result<()> {
         if !self.actor_is(|it| it.may(Right::Administer)) {
-            for account in self.payers(Some(name)).remove(0).accounts() {
+            let hidden: Option<Object> = self.value(Prefetch::version(name, version)).await?;
+            let payers = [
+                Some(self.payers(Some(name)).remove(0)),
+                hidden.map(|it| Payer::of(&name.bucket, &it)),
+            ];
+            for account in BTreeSet::from_iter(payers.iter().flatten().flat_map(Payer::accounts)) {
                 if let Some(quota) = self.access().quota_of(&account) {
                     quota.admit_undelete(account.kind, self.usage(&account).await?)?;
                 }

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Clocks, Comeback, ObjectLock, Overwrite, PartLayout, Tags, Undoing};
-use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
+use crate::{
+    CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId, fixity::Date,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bucket {
@@ -74,12 +76,24 @@ pub struct Named {
     /// The one that is [charged](crate::usage::Payer) for it. From version 13.
     #[serde(default)]
     pub group: Option<String>,
-    /// The ledger's time that goes with `at`. From version 13.
+    /// The ledger's time that goes with `at`, or with `renewed`. From version 13.
     #[serde(default)]
     pub arrived: Option<Duration>,
     /// See [`Object::provenance`]. From version 14.
     #[serde(default)]
     pub provenance: Option<Box<crate::mirrored::Provenance>>,
+    /// When a put last found this to be its key's value.
+    #[serde(default)]
+    pub renewed: Option<Date>,
+    /// It is charged in the place of `by`, which has only brought the value back. From version 14.
+    #[serde(default)]
+    pub first_writer: Option<Box<Writer>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Writer {
+    /// None for the join secret, and for a release that didn't record it.
+    pub token: Option<String>,
 }
 
 impl Named {
@@ -99,6 +113,8 @@ impl Named {
             group: None,
             arrived: None,
             provenance: None,
+            renewed: None,
+            first_writer: None,
         }
     }
 }
@@ -124,17 +140,32 @@ impl Object {
         self
     }
 
+    pub fn first_written_by(mut self, token: Option<String>) -> Object {
+        let named = self.named_mut();
+        named.first_writer = (token != named.by).then(|| Writer { token }.into());
+        self
+    }
+
+    /// Begins its days under a lifecycle rule anew.
+    pub fn renewed(mut self, at: Clocks) -> Object {
+        let named = self.named_mut();
+        (named.renewed, named.arrived) = (Some(at.date), Some(at.ledger));
+        named.comeback.iter_mut().for_each(|it| it.arrived = Some(at.ledger));
+        self
+    }
+
     pub fn arriving(mut self, at: Option<Duration>) -> Object {
         self.named_mut().arrived = at;
         self
     }
 
-    /// When it became current. One from before version 13 counts as being as old as the ledger's clock.
+    /// When it became current, or was last put again. One from before version 13 counts as being as old as the ledger's clock.
     pub fn arrival(&self) -> Clocks {
         let (date, ledger) = match self.comeback() {
             Some(comeback) => (comeback.action.at, comeback.arrived),
             None => (self.written_at().into(), self.named.as_ref().and_then(|it| it.arrived)),
         };
+        let date = self.named.as_ref().and_then(|it| it.renewed).map_or(date, |it| it.max(date));
         Clocks { date, ledger: ledger.unwrap_or_default() }
     }
 

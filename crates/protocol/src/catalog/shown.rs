@@ -20,7 +20,7 @@ pub enum Shown {
         bucket: String,
         prefix: String,
     },
-    /// Any blob's holds and names.
+    /// Any blob's holds and names, and that it has been deleted.
     Blobs,
 }
 
@@ -33,7 +33,11 @@ impl Shown {
         match (self, outcome.bucket(), outcome.name()) {
             (Shown::Buckets, bucket, name) => bucket.is_some() && name.is_none(),
             (Shown::Blobs, _, name) => {
-                name.is_some() || matches!(outcome, Outcome::Held { .. } | Outcome::Dropped { .. })
+                name.is_some()
+                    || matches!(
+                        outcome,
+                        Outcome::Held { .. } | Outcome::Dropped { .. } | Outcome::Purged { .. }
+                    )
             }
             (Shown::Bucket { name: ours }, bucket, name) => bucket == Some(ours) && name.is_none(),
             (Shown::Key { name: ours }, bucket, name) => {
