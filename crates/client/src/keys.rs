@@ -6,12 +6,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::{
     Cause, ClusterVersion, Secrets, Stripe,
-    keys::{DataKey, DataKeys, KeyId, MissingKey, Unwrapper},
+    keys::{DataKey, DataKeys, KeyId, KeyStatus, MissingKey, Unwrapper},
     to_coordinator::View,
 };
 use tokio::time::timeout;
 
-use crate::{Client, Error, LEDGER_TIMEOUT, REFRESH_WITHIN, Result};
+use crate::{Client, Error, LEDGER_TIMEOUT, REFRESH_WITHIN, Result, high_water_mark::Commit};
 
 pub struct Keys {
     secrets: Unwrapper,
@@ -37,6 +37,15 @@ impl Keys {
 }
 
 impl Client {
+    /// Returns once no ledger that lacks these keys can go on unnoticed, and no other copy has taken the
+    /// place of the one that has shown them (rule 6).
+    pub async fn confirm_keys(&self, keys: &KeyStatus) -> Result<()> {
+        match keys.as_of {
+            Some(commit) => self.confirm_commit_unforked(Commit::numbered(commit), true).await,
+            None => self.attest_every_edit().await,
+        }
+    }
+
     /// The key for a new stripe. It waits until the nodes have stored one, and never does without.
     pub(crate) async fn current_key(&self) -> Result<Option<Arc<DataKey>>> {
         let (mut views, mut key) = (self.view.subscribe(), None);

@@ -74,6 +74,16 @@ impl Client {
     }
 
     pub(crate) async fn keep_trying_check_of_ledger(&self) {
+        let forget = async {
+            loop {
+                sleep(SILENT_AFTER).await;
+                _ = self.forget_unconfirmed_revocations().await;
+            }
+        };
+        tokio::join!(self.check_ledger_until_it_passes(), forget);
+    }
+
+    async fn check_ledger_until_it_passes(&self) {
         let LedgerCheck { first_try, has_passed, has_heard_all, .. } = &self.ledger_check;
         loop {
             let began = Instant::now();
@@ -91,6 +101,24 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// The nodes have a mark of each revocation that was confirmed. So a ledger that has all their marks
+    /// has lost only others, whose commands failed, and which no other gateway need have seen.
+    async fn forget_unconfirmed_revocations(&self) -> Result<()> {
+        if self.lost_revocations.read().is_empty() {
+            return Ok(());
+        }
+        let checked = self.view()?.access;
+        self.check_no_edit_is_lost().await?;
+        // The ledger may have passed only by catching up.
+        self.refresh_view().await?;
+        if let Some(view) = &*self.view.borrow()
+            && view.access == checked
+        {
+            self.lost_revocations.write().clear();
+        }
+        Ok(())
     }
 
     async fn try_check_of_ledger(&self) {

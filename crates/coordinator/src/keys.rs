@@ -6,7 +6,8 @@ use std::{future::ready, sync::Arc, time::Duration};
 use anyhow::bail;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use protocol::{
-    ClusterVersion, RpcError,
+    ClusterVersion, CommitNumber, RpcError,
+    events::Audited,
     fleet::{Fleet, ReplicaSet},
     keys::{ChangeKeys, DataKey, GetKeys, KeyStatus, Keyring, LedgerKeys, StoreKeys},
     to_coordinator::View,
@@ -92,12 +93,12 @@ impl Coordinator {
     ) -> Result<KeyStatus, RpcError> {
         loop {
             let this = self.clone();
-            let (fleet, due) = self
+            let (fleet, as_of, due) = self
                 .prove(vec![], move |txn| ready(this.complete_keys(txn, change)).boxed())
                 .await?;
             match due {
                 Some(ring) => self.store_keys(&fleet, ring).await?,
-                None => return Ok(fleet.data_keys.status()),
+                None => return Ok(KeyStatus { as_of: Some(as_of), ..fleet.data_keys.status() }),
             }
         }
     }
@@ -106,18 +107,24 @@ impl Coordinator {
         &self,
         txn: &mut ledger::Txn,
         change: Option<ChangeKeys>,
-    ) -> ledger::Result<(Arc<Fleet>, Option<Keyring>)> {
+    ) -> ledger::Result<(Arc<Fleet>, CommitNumber, Option<Keyring>)> {
         if !has_keys(txn.fleet()) {
             let why = "a cluster has no data keys before its first committee, or before `upgrade --finish`";
             return Err(RpcError::invalid(why).into());
         }
         let mut keys = txn.fleet().data_keys.clone();
-        change.into_iter().try_for_each(|it| keys.change(it, &self.unwrapper))?;
+        if let Some(change) = change
+            && keys.change(change, &self.unwrapper)?
+        {
+            txn.record_command(change.command());
+        }
         let due = keys.complete(&self.unwrapper).map_err(RpcError::invalid)?;
         if keys != txn.fleet().data_keys {
             txn.fleet_mut().data_keys = keys;
         }
-        Ok((txn.shared_fleet().clone(), due))
+        // An earlier decision of this very transaction may have noted them as stored.
+        let as_of = if change.is_some() { txn.changes() } else { txn.commit_number() };
+        Ok((txn.shared_fleet().clone(), as_of, due))
     }
 
     async fn store_keys(&self, fleet: &Fleet, ring: Keyring) -> Result<(), RpcError> {

@@ -101,7 +101,9 @@ pub async fn retire(operator: Operator, Json(call): Json<Retire>) -> Answer<Reti
 #[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
 pub async fn maintain(operator: Operator, Json(call): Json<Maintain>) -> Answer<Maintain> {
     let gateway = operator.unscoped()?;
-    gateway.client.command(call.clone()).await?;
+    let client = &gateway.client;
+    let send = |command| async move { client.relay(&command).await.map(|()| command) };
+    client.try_to_save(&client.command_by(call.clone(), send).await?).await;
     Ok(Json(call))
 }
 

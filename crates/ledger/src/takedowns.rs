@@ -36,21 +36,25 @@ impl Txn {
         Ok(!self.db.read(Prefetch::takedown(id)).await?.is_empty())
     }
 
+    async fn is_kept_from_actor(&mut self, id: ContentId) -> Result<bool> {
+        Ok(!self.actor_is(|it| it.may(Right::Administer)) && self.is_taken_down(id).await?)
+    }
+
     /// For the completion of an upload in parts. Its sender has not sent those that were copied.
     pub async fn refuse_if_copied_from_takedown(
         &mut self,
         id: ContentId,
         upload: MultipartId,
     ) -> Result<()> {
-        match self.is_taken_down(id).await? && self.has_a_copied_part(upload).await? {
-            true => self.refuse_if_taken_down(id).await,
+        match self.is_kept_from_actor(id).await? && self.has_a_copied_part(upload).await? {
+            true => Err(CatalogError::Forbidden.into()),
             false => Ok(()),
         }
     }
 
     /// For an edit that would give a blob a reference without sending its bytes.
     pub async fn refuse_if_taken_down(&mut self, id: ContentId) -> Result<()> {
-        match !self.actor_is(|it| it.may(Right::Administer)) && self.is_taken_down(id).await? {
+        match self.is_kept_from_actor(id).await? {
             true => Err(CatalogError::Deleted.into()),
             false => Ok(()),
         }

@@ -52,7 +52,7 @@ impl Coordinators {
 }
 
 /// It is never run, so it passes for no gateway, and it takes none of that memory.
-fn client(network: Network, addresses: &[String]) -> Arc<Client> {
+pub fn client(network: Network, addresses: &[String]) -> Arc<Client> {
     Client::new(network, addresses, 1 << 28)
 }
 

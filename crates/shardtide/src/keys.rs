@@ -1,16 +1,18 @@
 //! `key list`, `key new` and `key recovery`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use client::Client;
 use protocol::{
     Secret,
     keys::{ChangeKeys, GetKeys, KeyStatus, Recipient},
 };
 use serde_json::json;
+use wire::Network;
 
 use crate::{
-    coordinators::Coordinators,
+    coordinators::{Coordinators, client},
     output::{Output, table},
     roles::secret,
 };
@@ -58,11 +60,31 @@ pub struct Direct {
     coordinators: Vec<String>,
 }
 
-impl Direct {
-    async fn status(&self) -> Result<(Coordinators, KeyStatus)> {
-        let coordinators = Coordinators::new(&self.secret_file, &self.coordinators)?;
+/// A ledger's keys, once the nodes have shown that it lacks nothing.
+struct CheckedKeys {
+    coordinators: Coordinators,
+    client: Arc<Client>,
+    status: KeyStatus,
+}
+
+impl CheckedKeys {
+    async fn fetch(
+        Direct { secret_file, coordinators: addresses }: &Direct,
+    ) -> Result<CheckedKeys> {
+        let coordinators = Coordinators::new(secret_file, addresses)?;
+        // This one says what is wrong if there are no keys, or no coordinator.
+        coordinators.ask(&GetKeys {}, PATIENCE).await?;
+        let client = client(Network::new(&secret::read(secret_file)?), addresses);
+        client.check_no_edit_is_lost().await?;
         let status = coordinators.ask(&GetKeys {}, PATIENCE).await?;
-        Ok((coordinators, status))
+        Ok(CheckedKeys { coordinators, client, status })
+    }
+
+    /// Gives the keys once the change would outlive the ledger.
+    async fn change(self, change: ChangeKeys) -> Result<KeyStatus> {
+        let after = self.coordinators.ask(&change, PATIENCE).await?;
+        self.client.confirm_keys(&after).await?;
+        Ok(after)
     }
 }
 
@@ -71,21 +93,20 @@ impl Command {
         match self {
             Command::List { output, cluster } => {
                 let first = Recipient::of(secret::read(&cluster.secret_file)?.current());
-                list(&cluster.status().await?.1, first, output)
+                list(&CheckedKeys::fetch(&cluster).await?.status, first, output)
             }
             Command::New { end_recovery_keys: ends_recovery_keys, cluster } => {
-                let (coordinators, before) = cluster.status().await?;
-                let begin = ChangeKeys::Begin { after: before.highest_rank(), ends_recovery_keys };
-                let after = coordinators.ask(&begin, PATIENCE).await?;
+                let keys = CheckedKeys::fetch(&cluster).await?;
+                let begin =
+                    ChangeKeys::Begin { after: keys.status.highest_rank(), ends_recovery_keys };
+                let after = keys.change(begin).await?;
                 after.current.inspect(|key| println!("New data is encrypted with the key {key}."));
                 Ok(())
             }
             Command::Recovery { output, cluster } => {
-                let ((coordinators, before), key) =
-                    (cluster.status().await?, Secret(rand::random()));
-                let (to, era) = (Recipient::of(&key), before.highest_rank().era);
-                let after =
-                    coordinators.ask(&ChangeKeys::AddRecovery { to, era }, PATIENCE).await?;
+                let (keys, key) = (CheckedKeys::fetch(&cluster).await?, Secret(rand::random()));
+                let (to, era) = (Recipient::of(&key), keys.status.highest_rank().era);
+                let after = keys.change(ChangeKeys::AddRecovery { to, era }).await?;
                 ensure!(after.are_all_opened_by(to), "the keys have changed meanwhile; try again");
                 output.deliver(&json!({ "recovery_key": key.reveal() }), key.reveal())
             }

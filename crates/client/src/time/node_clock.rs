@@ -85,6 +85,9 @@ impl NodeClock {
     /// Takes in dates that were asked for after this stamp came. It also gives a time before any
     /// pause that they show.
     pub fn check(&mut self, stamp: IdempotencyKey, poll: &Poll) -> (Verdict, Instant) {
+        if self.checked.is_some_and(|(last, _)| !last.has_history_of(stamp)) {
+            self.follow_rebuild(stamp.issued());
+        }
         let (since, gap) = (self.voters.judged_until(), self.gap());
         let bridged = gap
             .filter(|gap| poll.began >= gap.until && self.voters.is_steady_since(poll, gap.since));
@@ -110,6 +113,12 @@ impl NodeClock {
             self.before_pause = Some((earlier.map_or(before, |(it, _)| it), now));
         }
         (verdict, at)
+    }
+
+    /// A rebuild may have set the ledger's clock back, to about this time. All that is known came before.
+    fn follow_rebuild(&mut self, now: Duration) {
+        self.compared_since = now;
+        self.gap.iter_mut().for_each(|it| it.compared_since = now);
     }
 
     /// The latest edit that a request may pass, if its own stamp can't be trusted to say.
@@ -251,6 +260,17 @@ mod tests {
         assert_eq!(clock.check(after, &others).0, Verdict::Steady);
         assert_eq!(clock.limit(arrived, true), Some(before));
         assert_eq!(clock.limit(arrived + WAKING_TAKES, true), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rebuild_that_sets_the_ledgers_clock_back_leaves_no_time_in_its_future() {
+        let (mut clock, lost) = (NodeClock::default(), stamp(9_000_000, 0).key);
+        let mut rebuilt = stamp(1000, 0).key;
+        rebuilt.0[15] ^= 1;
+        clock.check(lost, &dates([100; 3]));
+        sleep(CHECK_EVERY).await;
+        assert_eq!(clock.check(rebuilt, &dates([101; 3])).0, Verdict::Steady);
+        assert_eq!(clock.compared_since(), rebuilt.issued());
     }
 
     /// The second machine's nodes may be this one's, so it takes the first to rule out a pause.

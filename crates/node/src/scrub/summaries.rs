@@ -8,6 +8,7 @@ use protocol::{
 };
 use store::{DiskKind, Sliver};
 
+use super::incomplete;
 use crate::{Node, watchdog::hung};
 
 impl Node {
@@ -30,9 +31,14 @@ impl Node {
             for &slice in slices {
                 self.await_roots(slice).await?;
             }
+            let lacking = incomplete(&self.store, code.axes(), slices, &stripes);
             let mut unread = stripes.clone();
             while !unread.is_empty() {
                 let step = self.read_quickly(slices, &mut unread).await?;
+                // The job has been told that those are sound, and their extents now have no summary.
+                if step.refused || !(&step.flawed - &lacking).is_empty() {
+                    return Err(RpcError::unavailable("a sliver has failed since it was checked"));
+                }
                 for Sliver { stripe, shard, axis, bytes } in step.sound {
                     let key = (stripe.id.number.extent(), shard, axis);
                     let (count, sum) = sums.entry(key).or_default();
@@ -53,14 +59,17 @@ impl Node {
 mod tests {
     use erasure::WorkerPool;
     use protocol::{Axis, Extent, NodeId, Purpose, Sealed, Shard, StripeId, StripeSet, Volume};
-    use store::Limits;
+    use store::{
+        Limits,
+        memory::{Lie, MemoryDisk},
+    };
 
     use super::*;
     use crate::scrub::read_back::tests::on_a_disk;
 
-    #[tokio::test]
-    async fn flash_reads_a_stripes_slivers_in_one_request() {
-        const BLOBS: usize = 10;
+    const BLOBS: usize = 10;
+
+    async fn with_blobs() -> (Arc<Node>, MemoryDisk, Summarize) {
         let (node, disk) = on_a_disk(Limits::FLASH, Purpose::Upload, 0).await;
         let (code, volume) = (node.joined().unwrap().code, Volume(0));
         let stripes = StripeSet::from_iter((0..BLOBS as u64).map(|it| Extent(it).stripe(0)));
@@ -77,8 +86,21 @@ mod tests {
             node.store.put(all.collect(), Purpose::Upload).await.unwrap();
         }
         node.state.lock().asked = Some(tokio::time::Instant::now());
+        (node, disk, Summarize { node: NodeId(0), volume, stripes })
+    }
+
+    #[tokio::test]
+    async fn a_read_that_fails_now_is_not_left_out_in_silence() {
+        let (node, disk, call) = with_blobs().await;
+        disk.state().lie = Some(Lie { fails: true, share: 0.2, seed: 0 });
+        assert!(node.summarize(call).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn flash_reads_a_stripes_slivers_in_one_request() {
+        let (node, disk, call) = with_blobs().await;
         let before = disk.state().direct_reads;
-        let sums = node.summarize(Summarize { node: NodeId(0), volume, stripes }).await.unwrap();
+        let sums = node.summarize(call).await.unwrap();
         let requests = disk.state().direct_reads - before;
         assert_eq!(sums.len(), BLOBS * 4 * Axis::BOTH.len());
         assert!((1..=2 * BLOBS).contains(&requests), "it made {requests} requests");

@@ -127,9 +127,15 @@ impl Fleet {
         self.changes.iter().rev().find_map(|change| Some((change.epoch, change.finished?)))
     }
 
-    /// A rebuilt ledger knows neither what was read last nor what was suspect, so all is read first.
+    /// A ledger that has been rebuilt, or has caught up, doesn't know what was suspect. So all is read first.
     pub(super) fn next_turns(&self) -> Turns {
-        self.last_finish().map_or(Turns::ONE, |_| self.settings.read_back_turns)
+        let term = self.history.catch_up.map(|it| it.term);
+        match self.changes.iter().rfind(|it| it.finished.is_some()) {
+            Some(last) if last.commit_number.is_none_or(|it| Some(it) >= term) => {
+                self.settings.read_back_turns
+            }
+            _ => Turns::ONE,
+        }
     }
 
     /// No change has finished since its holder got it. That one may have had a copy from an earlier
@@ -242,5 +248,33 @@ impl Fleet {
         while closes_circle(&state.finished[1..]) {
             state.finished.remove(0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        CatchUp, CommitNumber,
+        fleet::{
+            Usage,
+            tests::{NOW, formed},
+        },
+    };
+
+    #[test]
+    fn after_a_catch_up_all_is_read_until_a_change_has_finished() {
+        let (mut fleet, term) = (formed(), CommitNumber(9));
+        fleet.settings.read_back_turns = Turns(8);
+        fleet.changes.iter_mut().for_each(|it| it.commit_number = Some(CommitNumber(1)));
+        assert_eq!(fleet.next_turns(), Turns(8));
+
+        let catch_up = CatchUp { term, at: NOW, rows: 1, was_unattended: true, count: 1 };
+        fleet.history.note_catch_up(catch_up);
+        let usage = Usage { slice_bytes: vec![0; fleet.committee.len()], ..Usage::default() };
+        fleet.begin_term(Stamp { commit_number: term, ..Stamp::default() }, &usage, NOW);
+        assert_eq!([fleet.read_back.turns(), fleet.next_turns()], [Turns::ONE; 2]);
+        fleet.changes.last_mut().unwrap().finished = Some(NOW);
+        assert_eq!(fleet.next_turns(), Turns(8));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{ChangeKeys, DataKey, DataKeys, KeyId, Keyring, Rank, Recipient, Unwrapper, Wrap};
-use crate::RpcError;
+use crate::{CommitNumber, RpcError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LedgerKeys {
@@ -31,6 +31,9 @@ pub struct KeyStatus {
     /// Those that the nodes have stored, the oldest first.
     pub keys: Vec<KeySummary>,
     pub current: Option<KeyId>,
+    /// A ledger that has this commit has these keys. Release 0.3 doesn't say.
+    #[serde(default)]
+    pub as_of: Option<CommitNumber>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,7 +102,13 @@ impl LedgerKeys {
         let opened = self.open(secrets)?;
         let recovery_keys = self.recovery_keys(&opened);
         for key in opened.iter() {
-            secrets.recipients().for_each(|to| self.wrap(key, to, false));
+            // A recovery key may be in a file, in the place of a join secret that was lost.
+            let has_ended =
+                |it: &Recipient| recovery_keys.get(it).is_some_and(|&era| era < key.rank.era);
+            secrets
+                .recipients()
+                .filter(|it| !has_ended(it))
+                .for_each(|to| self.wrap(key, to, false));
             let valid = recovery_keys.iter().filter(|&(_, &era)| key.rank.era <= era);
             valid.for_each(|(&to, _)| self.wrap(key, to, true));
         }
@@ -145,8 +154,10 @@ impl LedgerKeys {
             ring.iter().chain(candidates).map(|it| (it.rank, it.key)).max().map(|it| it.1);
     }
 
-    pub fn change(&mut self, change: ChangeKeys, secrets: &Unwrapper) -> Result<(), RpcError> {
+    /// False if it had been made already.
+    pub fn change(&mut self, change: ChangeKeys, secrets: &Unwrapper) -> Result<bool, RpcError> {
         self.complete(secrets).map_err(RpcError::invalid)?;
+        let before = self.all();
         let opened = self.open(secrets).map_err(RpcError::invalid)?;
         let last = opened.iter().map(|it| it.rank).max().unwrap_or_default();
         let too_many =
@@ -155,9 +166,20 @@ impl LedgerKeys {
             ChangeKeys::Begin { after, ends_recovery_keys } => {
                 let era = last.era + u32::from(ends_recovery_keys);
                 if last > after && (last.era > after.era || !ends_recovery_keys) {
-                    return Ok(());
+                    return Ok(false);
                 } else if opened.iter().count() >= Self::MOST_KEYS {
                     return Err(too_many(Self::MOST_KEYS, "data keys"));
+                }
+                let recovery_keys = self.recovery_keys(&opened);
+                if secrets
+                    .recipients()
+                    .any(|it| recovery_keys.get(&it).is_some_and(|&its| its < era))
+                {
+                    return Err(RpcError::invalid(
+                        "the coordinator's file of secrets has a recovery key that must not open the new \
+                         key. Take it out once `shardtide key list` says that the first secret is enough, \
+                         and restart",
+                    ));
                 }
                 self.draw(Rank { era, number: last.number + 1 }, secrets);
             }
@@ -174,7 +196,8 @@ impl LedgerKeys {
                 opened.iter().for_each(|key| self.wrap(key, to, true));
             }
         }
-        self.complete(secrets).map(drop).map_err(RpcError::invalid)
+        self.complete(secrets).map_err(RpcError::invalid)?;
+        Ok(self.all() != before)
     }
 
     /// For a rebuild: takes in those of another state of the ledger.
@@ -219,7 +242,7 @@ impl LedgerKeys {
                 if wrap.is_for_recovery() { &mut key.recovery_keys } else { &mut key.secrets };
             openers.insert(wrap.to);
         }
-        KeyStatus { keys: keys.into_values().collect(), current: self.current }
+        KeyStatus { keys: keys.into_values().collect(), current: self.current, as_of: None }
     }
 }
 

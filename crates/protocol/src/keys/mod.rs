@@ -19,7 +19,12 @@ pub use ledger_keys::{KeyStatus, KeySummary, LedgerKeys, NeededSecret};
 use serde::{Deserialize, Serialize};
 pub use wrap::{Recipient, Unwrapper, Wrap};
 
-use crate::{ClusterId, call::calls, cipher::Cipher};
+use crate::{
+    ClusterId,
+    call::calls,
+    cipher::Cipher,
+    events::{Audited, EventKind},
+};
 
 calls! {
     // To nodes.
@@ -176,13 +181,27 @@ pub struct StoreKeys {
     pub ring: Keyring,
 }
 
-/// Is answered once the nodes have stored the result. To repeat one changes nothing.
+/// Is answered once the nodes have stored the result. To repeat one changes nothing. Nobody may rely on it
+/// until [its commit](KeyStatus::as_of) has been confirmed, as an edit's is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ChangeKeys {
     /// Begins a data key, unless there is one above `after` already.
     Begin { after: Rank, ends_recovery_keys: bool },
     /// Wraps every key for a recovery key, and all later ones of this era. It does nothing in a later era.
     AddRecovery { to: Recipient, era: u32 },
+}
+
+impl Audited for ChangeKeys {
+    fn command(&self) -> Option<(EventKind, String)> {
+        let text = match self {
+            ChangeKeys::Begin { ends_recovery_keys: false, .. } => "key new".into(),
+            ChangeKeys::Begin { .. } => "key new --end-recovery-keys".into(),
+            ChangeKeys::AddRecovery { to, .. } => {
+                format!("key recovery, with the fingerprint {}", hex::encode(to.fingerprint()))
+            }
+        };
+        Some((EventKind::Command, text))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -50,6 +50,18 @@ impl Cluster {
 }
 
 #[test]
+fn an_ended_recovery_key_opens_no_later_key_for_being_in_a_coordinators_file() {
+    let mut cluster = Cluster::founded();
+    cluster.change(recovery(RECOVERY, 0), &[1]);
+    cluster.settle(&[2, RECOVERY]);
+    let end = cluster.begin(true);
+    assert!(cluster.ledger.clone().change(end, &file(&[2, RECOVERY])).is_err());
+    cluster.change(end, &[2]);
+    cluster.settle(&[2, RECOVERY]);
+    assert_eq!([2, RECOVERY].map(|it| cluster.opened_on_nodes_by(it)), [2, 1]);
+}
+
+#[test]
 fn a_key_is_used_only_once_the_nodes_have_it() {
     let mut ledger = LedgerKeys::default();
     let first = ledger.complete(&file(&[1])).unwrap().unwrap();
@@ -59,7 +71,7 @@ fn a_key_is_used_only_once_the_nodes_have_it() {
 
     let begin =
         ChangeKeys::Begin { after: ledger.status().highest_rank(), ends_recovery_keys: false };
-    (0..2).for_each(|_| ledger.change(begin, &file(&[1])).unwrap());
+    assert_eq!([0; 2].map(|_| ledger.change(begin, &file(&[1])).unwrap()), [true, false]);
     assert_eq!(ledger.current(), first.ids().pop_first());
     let both = ledger.complete(&file(&[1])).unwrap().unwrap();
     ledger.note_stored(&both, &both, &file(&[1]));

@@ -60,6 +60,7 @@ mod openapi;
 mod operating;
 mod order_of_edits;
 mod other_clusters;
+mod outcomes;
 mod overload;
 mod package;
 mod plain_blobs;

@@ -1,0 +1,271 @@
+//! After any edits and any rebuild, every table and the fleet are as they were. This lists what may differ,
+//! so state that an edit keeps out of the record shows without anybody having thought of it.
+
+use std::process::Command;
+
+use protocol::catalog::{Requester, Restoration};
+
+use super::{super::two_ledgers::catalog, *};
+
+const KEYS: [&str; 2] = ["a", "b"];
+const TRANSACTIONS: usize = 8;
+
+/// A table, one column of it, or one document.
+const MAY_DIFFER: &[&str] = &[
+    // The ledger's own history, which a rebuild continues.
+    "head",
+    "commits",
+    "view_log",
+    "edits",
+    "edits_head",
+    "events",
+    "event_folders",
+    // Where the bytes are, which other tests compare, and work that was under way.
+    "leases",
+    "plain_leases",
+    "extents",
+    "stripes",
+    "idempotency_keys",
+    "blobs.stripes",
+    "blobs.certified",
+    "blobs.certified_ms",
+    "blobs.checked_ms",
+    "blobs.referenced_day",
+    // A replayed grace begins anew.
+    "deletions.since_ms",
+    "versions.hidden_ms",
+    "kept_versions.since_ms",
+    "deleted_buckets",
+    "hold_charges.dropped_ms",
+    "documents/forgotten",
+    // These have the ledger's time within them. `catalog` compares the rest.
+    "versions.removal",
+    "versions.attributes",
+    "objects.attributes",
+    "kept_versions.attributes",
+    "bucket_settings",
+    // `fleet` compares what commands set.
+    "documents/fleet",
+];
+
+/// What differs besides, if a rebuild holds every blob.
+const IF_ALL_ARE_HELD: &[&str] =
+    &["holds", "deletions", "usage", "hold_charges", "documents/counted"];
+
+#[derive(Clone, Copy, Debug)]
+enum Call {
+    Edit(Edit),
+    /// The calls that follow in its transaction are this token's.
+    As(&'static str),
+    PutAgain(&'static str),
+    DeleteAndUndelete(&'static str),
+    /// All that is past its grace.
+    Forget,
+    /// A node, and for how many hours.
+    Maintain(usize, u64),
+}
+
+async fn make(txn: &mut Txn, call: Call) -> ledger::Result<()> {
+    match call {
+        Call::Edit(edit) => apply(txn, edit).await?,
+        Call::As(token) => {
+            txn.act_for(Requester { token: Some(TokenHash::of(token)), ..Requester::default() })
+        }
+        Call::PutAgain(key) => {
+            let now = txn.changes();
+            txn.count_as_sent_in(&name(key), now).await?
+        }
+        Call::DeleteAndUndelete(key) => {
+            let Some((object, _)) = txn.object(&name(key)).await? else { return Ok(()) };
+            txn.delete_object(&name(key)).await?;
+            let (version, replaces, key_state, undoing) = (object.version(), None, None, None);
+            let wanted = Restoration { key: key.into(), version, replaces, key_state, undoing };
+            let bucket = txn.undelete_bucket("reels").await?;
+            txn.undelete(&bucket, wanted).await?
+        }
+        Call::Forget => {
+            txn.forget_hidden(0).await?;
+            txn.forget_dropped_holds().await?;
+        }
+        Call::Maintain(node, hours) => {
+            let (time, now) = (Duration::from_secs(hours * 3600), txn.now());
+            let member = &mut txn.fleet_mut().members[node];
+            member.maintenance_until = (hours > 0).then_some(now + time);
+            let names = vec![member.profile.name.clone()];
+            txn.record_maintenance(names, time).await?
+        }
+    }
+    Ok(())
+}
+
+impl Rig<'_> {
+    /// One transaction, whose rows a node gets.
+    async fn call(&self, calls: &[Call]) {
+        let calls = calls.to_vec();
+        self.ask(move |txn| {
+            Box::pin(async move {
+                for call in calls {
+                    make(txn, call).await?;
+                }
+                txn.act_for(Requester::default());
+                Ok(())
+            })
+        })
+        .await;
+        self.edit(&[]).await;
+    }
+}
+
+fn draw(editors: &mut Editors, edits: fn(&mut Editors) -> Vec<Edit>) -> Vec<Call> {
+    let random = &mut editors.random;
+    let (key, blob) = (KEYS[random.random_range(..2usize)], random.random_range(0..3));
+    vec![match random.random_range(0..16) {
+        0 | 1 => Call::PutAgain(key),
+        2 => Call::DeleteAndUndelete(key),
+        3 => Call::Forget,
+        4 => Call::Maintain(random.random_range(..3usize), random.random_range(0..3)),
+        5 => Call::As(["di's", "ed's"][random.random_range(..2usize)]),
+        6 => Call::Edit(ReleaseAll(blob)),
+        // A week stays the grace, so that some of it passes.
+        _ => {
+            return edits(editors)
+                .into_iter()
+                .filter(|it| !matches!(it, Grace(_)))
+                .map(Call::Edit)
+                .collect();
+        }
+    }]
+}
+
+fn select(db: &Scratch, sql: &str) -> Vec<String> {
+    let Scratch::Sqlite(dir) = db else { unreachable!("it reads SQLite's schema") };
+    let mut sqlite = Command::new("sqlite3");
+    let ran = sqlite.current_dir(dir).args(["ledger.db", ".timeout 60000", sql]).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    String::from_utf8(ran.stdout).unwrap().lines().map(String::from).collect()
+}
+
+/// A line for each row.
+fn tables(db: &Scratch, may_differ: &[&str]) -> BTreeSet<String> {
+    let schema = "SELECT t.name || '.' || c.name FROM sqlite_schema t, pragma_table_info(t.name) c
+                  WHERE t.type = 'table'";
+    let mut columns = BTreeMap::<String, String>::new();
+    for both in select(db, schema).iter().filter(|it| !may_differ.contains(&it.as_str())) {
+        let (table, column) = both.split_once('.').unwrap();
+        *columns.entry(table.into()).or_default() +=
+            &format!(" || ' {column}=' || quote({column})");
+    }
+    let selects = columns.iter().filter(|(table, _)| !may_differ.contains(&table.as_str()));
+    let selects = selects.map(|(table, columns)| match table.as_str() {
+        "documents" => "SELECT 'documents/' || name || ' ' || quote(body) FROM documents;".into(),
+        // An account that has had something keeps its row.
+        "usage" => format!(
+            "SELECT 'usage'{columns} FROM usage WHERE current_objects + noncurrent_objects + hidden_objects;"
+        ),
+        _ => format!("SELECT '{table}'{columns} FROM {table};"),
+    });
+    let rows = select(db, &String::from_iter(selects)).into_iter();
+    rows.filter(|row| !may_differ.contains(&row.split(' ').next().unwrap())).collect()
+}
+
+async fn everything(rig: &Rig<'_>, holds_all: bool) -> BTreeSet<String> {
+    let fleet = rig.ask(|txn| async move { Ok(txn.fleet().clone()) }.boxed()).await;
+    let mut all =
+        tables(rig.db, &[MAY_DIFFER, if holds_all { IF_ALL_ARE_HELD } else { &[] }].concat());
+    all.extend(fleet.members.iter().map(|it| {
+        format!(
+            "{} leaves: {}, is in maintenance: {}",
+            it.profile.name,
+            it.leaving,
+            it.is_in_maintenance()
+        )
+    }));
+    all.extend(catalog(rig).await.into_iter().map(|it| format!("{it:?}")));
+    all.extend(versions(rig).await.into_iter().map(|(key, it, _)| format!("{key} {it:?}")));
+    all.insert(format!("{:?}", fleet.settings));
+    all
+}
+
+async fn rebuild_everything(edits: fn(&mut Editors) -> Vec<Edit>) -> String {
+    let (db, mut editors, mut seen) = (&Scratch::sqlite(), Editors::new(), String::new());
+    let rig = Rig::start_upgraded(db).await;
+    rig.edit(&[Create("di", "di's"), Create("ed", "ed's"), Count(usize::MAX >> 1)]).await;
+    for round in 0..9 {
+        // The replay repeats the rows from `vouched` up to the backup, which may have them all.
+        let backed_up = editors.random.random_range(..=TRANSACTIONS);
+        let (vouched, mut made) = (editors.random.random_range(..=backed_up / 2), vec![]);
+        for nth in 0..=TRANSACTIONS {
+            if nth == vouched {
+                rig.vouch().await;
+            }
+            if nth == backed_up {
+                db.back_up();
+            }
+            rig.pass_days(editors.random.random_range(0..4));
+            let count = editors.random.random_range(1..8);
+            made.push(Vec::from_iter((0..count).flat_map(|_| draw(&mut editors, edits))));
+            rig.call(&made[nth]).await;
+        }
+        // The rig's record doesn't reach back to its blobs, so with no backup they are all held.
+        let holds_all = round % 3 == 2;
+        let before = everything(&rig, holds_all).await;
+        if holds_all {
+            db.lose()
+        } else {
+            db.restore()
+        }
+        match round % 3 {
+            0 => assert!(rig.catch_up_or_scan().await),
+            _ => _ = rig.rebuild(Consent::default()).await.unwrap(),
+        }
+        let after = everything(&rig, holds_all).await;
+        assert!(
+            before == after,
+            "round {round}, at {vouched} and {backed_up} of {made:?}\nlost {:#?}\ngained {:#?}",
+            &before - &after,
+            &after - &before,
+        );
+        seen.extend(after);
+    }
+    seen
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rebuild_leaves_every_table_as_it_was() {
+    let seen = rebuild_everything(|editors| vec![editors.draw()]).await;
+    for kind in
+        ["takedowns blob", "hold_charges blob", "maintenance: true", "renewed: Some", "Writer {"]
+    {
+        assert!(seen.contains(kind), "no rebuild had {kind}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_with_versions() {
+    assert!(rebuild_everything(Editors::draw_with_versions).await.contains("kept_versions path"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dropping_the_holds_of_a_named_blob_is_no_takedown_once_the_name_has_gone() {
+    let db = &Scratch::sqlite();
+    let rig = Rig::start_upgraded(db).await;
+    rig.edit(&[Put("a", 0), Hold(0, "ada")]).await;
+    rig.vouch().await;
+    rig.edit(&[ReleaseAll(0), ReleaseAll(1)]).await;
+    rig.edit(&[Delete("a")]).await;
+    db.back_up();
+    for holds_all in [false, true] {
+        if holds_all {
+            db.lose()
+        } else {
+            db.restore()
+        }
+        rig.rebuild(Consent::default()).await.unwrap();
+        for (blob, is_taken_down) in [(0, false), (1, true)] {
+            let ledger = open(db).await;
+            let found = ledger.reader().found_blob(blob_id(blob)).await.unwrap().unwrap();
+            ledger.close().await;
+            assert_eq!(found.is_taken_down, is_taken_down, "{blob}, {holds_all}");
+        }
+    }
+}
