@@ -7,7 +7,8 @@ use axum::{
     http::StatusCode,
 };
 use protocol::{
-    ContentId, Right,
+    Cause, ContentId, Right,
+    catalog::Edit,
     processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Forecast, Retired, Status},
     to_coordinator::{Advance, GetStatus, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire},
@@ -90,8 +91,7 @@ pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answe
 pub async fn retire(operator: Operator, Json(call): Json<Retire>) -> Answer<Retired> {
     let gateway = operator.unscoped()?;
     let client = &gateway.client;
-    let send = |command| async move { client.relay(&command).await.map(|()| command) };
-    client.save_retirement(&client.command_by(call.clone(), send).await?).await;
+    command_and_save(client, call.clone()).await?;
     let forecast = timeout(PREVIEW_WITHIN, client.call(&PreviewEpoch {})).await;
     let warning = forecast.ok().and_then(|forecast| forecast.ok()?.warning);
     Ok(Json(Retired { names: call.names, undo: call.undo, warning }))
@@ -101,10 +101,22 @@ pub async fn retire(operator: Operator, Json(call): Json<Retire>) -> Answer<Reti
 #[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
 pub async fn maintain(operator: Operator, Json(call): Json<Maintain>) -> Answer<Maintain> {
     let gateway = operator.unscoped()?;
-    let client = &gateway.client;
-    let send = |command| async move { client.relay(&command).await.map(|()| command) };
-    client.try_to_save(&client.command_by(call.clone(), send).await?).await;
+    command_and_save(&gateway.client, call.clone()).await?;
     Ok(Json(call))
+}
+
+/// It takes effect with no node up, since that is how an operator gets out of trouble. But it succeeds only
+/// once it would outlive the ledger.
+async fn command_and_save(
+    client: &client::Client,
+    command: impl Edit<Outcome = ()>,
+) -> client::Result<()> {
+    let send = |command| async move { client.relay(&command).await.map(|()| command) };
+    if client.try_to_save(&client.command_by(command, send).await?).await {
+        return Ok(());
+    }
+    let why = "this has taken effect, but too few nodes have stored it, so a rebuild may miss it. Repeat it once they are back";
+    Err(client::Error::unavailable(Cause::Nodes, why))
 }
 
 #[derive(Deserialize, IntoParams)]

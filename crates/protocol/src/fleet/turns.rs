@@ -84,3 +84,32 @@ impl Turn {
         u64::from(point.wrapping_sub(self.start)) < self.of.arc()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        CatchUp, CommitNumber,
+        fixity::Stamp,
+        fleet::{
+            Usage,
+            tests::{NOW, formed},
+        },
+    };
+
+    #[test]
+    fn after_a_catch_up_all_is_read_until_a_change_has_finished() {
+        let (mut fleet, term) = (formed(), CommitNumber(9));
+        fleet.settings.read_back_turns = Turns(8);
+        fleet.changes.iter_mut().for_each(|it| it.commit_number = Some(CommitNumber(1)));
+        assert_eq!(fleet.next_turns(), Turns(8));
+
+        let catch_up = CatchUp { term, at: NOW, rows: 1, was_unattended: true, count: 1 };
+        fleet.history.note_catch_up(catch_up);
+        let usage = Usage { slice_bytes: vec![0; fleet.committee.len()], ..Usage::default() };
+        fleet.begin_term(Stamp { commit_number: term, ..Stamp::default() }, &usage, NOW);
+        assert_eq!([fleet.read_back.turns(), fleet.next_turns()], [Turns::ONE; 2]);
+        fleet.changes.last_mut().unwrap().finished = Some(NOW);
+        assert_eq!(fleet.next_turns(), Turns(8));
+    }
+}

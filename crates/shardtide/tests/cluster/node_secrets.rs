@@ -323,9 +323,10 @@ fn a_node_can_be_retired_while_too_few_are_up_to_store_that() {
     cluster.freeze(&nodes(0..2));
     cluster.add(2);
     cluster.await_state(&nodes(5..7), NodeState::Joining);
-    cluster.operate("retire node-4").ok();
+    cluster.run("retire node-4").fails(75, "has taken effect");
     cluster.await_state(&spare, NodeState::Retired);
     cluster.thaw(&nodes(0..2));
+    cluster.operate("retire node-4").ok();
 }
 
 #[test]
