@@ -35,6 +35,6 @@ The row is written where the outcome is applied, so a rebuild replays it. A look
 
 **What no server could do.** Whoever has read the bytes can upload them again. A list of banned IDs would be passed by changing one byte.
 
-**Left.** A rebuild that lacks edits holds every blob, which ends the takedown. One with no backup replays only recent edits.
+**Left.** A rebuild that held every blob ended the takedown, until [suspect-7](suspect-7.md) was fixed. One with no backup and no snapshot replays only recent edits.
 
 **Test.** `no_writer_undoes_an_admins_rm_of_all_holds`.

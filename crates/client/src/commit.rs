@@ -10,7 +10,7 @@ use protocol::{
         Refusals,
     },
     edits::{FindEdit, FoundEdit},
-    to_coordinator::{GetCertificate, Retire},
+    to_coordinator::GetCertificate,
 };
 use tokio::time::{Instant, timeout};
 
@@ -172,16 +172,6 @@ impl Client {
             }
         };
         matches!(timeout(SAVE_COMMAND_WITHIN, saving).await, Ok(Ok(())))
-    }
-
-    pub async fn save_retirement(&self, retire: &Idempotent<Retire>) {
-        if !self.try_to_save(retire).await {
-            let nodes = retire.1.names.join(" ");
-            tracing::warn!(
-                nodes,
-                "too few nodes have stored a retirement, so a rebuild may miss it"
-            );
-        }
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.

@@ -10,6 +10,7 @@ mod random;
 mod snapshots;
 mod two_ledgers;
 mod usage;
+mod whole;
 
 use std::time::SystemTime;
 

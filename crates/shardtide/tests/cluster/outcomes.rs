@@ -64,7 +64,9 @@ fn a_command_for_the_keys_leaves_one_event_and_outlasts_the_ledger() {
     db.restore();
     catch_up(&db, &cluster);
     assert_eq!(key(&cluster, "list").ok(), before);
-    let events: Vec<Value> = cluster.operate("events").json();
+    let events = cluster.operate("events").ok();
+    let events =
+        Vec::from_iter(events.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
     let told = events.iter().filter_map(|it| it["command"].as_str()?.strip_prefix("key "));
     assert_eq!(Vec::from_iter(told.map(|it| it.split(',').next().unwrap())), commands);
 }

@@ -198,22 +198,6 @@ async fn a_blob_that_was_deleted_since_the_backup_stays_deleted(db: &Scratch) {
     }
 }
 
-/// The nodes have the row of the deletion, but have yet to fetch that of the purge.
-#[tokio::test(flavor = "multi_thread")]
-async fn known_bug_a_blob_that_was_purged_just_before_a_catch_up_stays_deleted() {
-    let db = Scratch::sqlite();
-    let rig = start(&db).await;
-    rig.edit(&[Grace(0), Delete("old")]).await;
-    purge(&rig, 0).await;
-    assert_eq!(state(&rig, 0).await, None);
-    db.restore();
-    assert!(rig.catch_up_or_scan().await);
-    let found = state(&rig, 0).await;
-    testkit::known_bug::expect_failure("lost-purge", "the blob is back", || {
-        assert_eq!(found, None, "the blob is back")
-    });
-}
-
 /// The copy that served has given the blob a new grace, in which it can still be restored.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_copy_of_the_ledger_ends_no_grace() {

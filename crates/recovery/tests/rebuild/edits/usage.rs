@@ -1,7 +1,5 @@
 //! Usage is what the catalog has, after any edits, a first count that they race, and any replay.
 
-mod whole;
-
 use std::collections::BTreeMap;
 
 use protocol::{

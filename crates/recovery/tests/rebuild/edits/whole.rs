@@ -1,56 +1,27 @@
 //! After any edits and any rebuild, every table and the fleet are as they were. This lists what may differ,
 //! so state that an edit keeps out of the record shows without anybody having thought of it.
 
-use std::process::Command;
+use std::{collections::BTreeMap, process::Command};
 
 use protocol::catalog::{Requester, Restoration};
+use rand::RngExt;
 
-use super::{super::two_ledgers::catalog, *};
+use super::{random::Editors, two_ledgers::catalog, *};
 
 const KEYS: [&str; 2] = ["a", "b"];
 const TRANSACTIONS: usize = 8;
 
-/// A table, one column of it, or one document.
-const MAY_DIFFER: &[&str] = &[
-    // The ledger's own history, which a rebuild continues.
-    "head",
-    "commits",
-    "view_log",
-    "edits",
-    "edits_head",
-    "events",
-    "event_folders",
-    // Where the bytes are, which other tests compare, and work that was under way.
-    "leases",
-    "plain_leases",
-    "extents",
-    "stripes",
-    "idempotency_keys",
-    "blobs.stripes",
-    "blobs.certified",
-    "blobs.certified_ms",
-    "blobs.checked_ms",
-    "blobs.referenced_day",
-    // A replayed grace begins anew.
-    "deletions.since_ms",
-    "versions.hidden_ms",
-    "kept_versions.since_ms",
-    "deleted_buckets",
-    "hold_charges.dropped_ms",
-    "documents/forgotten",
-    // These have the ledger's time within them. `catalog` compares the rest.
-    "versions.removal",
-    "versions.attributes",
-    "objects.attributes",
-    "kept_versions.attributes",
-    "bucket_settings",
-    // `fleet` compares what commands set.
-    "documents/fleet",
-];
-
-/// What differs besides, if a rebuild holds every blob.
-const IF_ALL_ARE_HELD: &[&str] =
-    &["holds", "deletions", "usage", "hold_charges", "documents/counted"];
+/// The list is read as the test runs, since this crate takes minutes to build.
+fn may_differ(holds_all: bool) -> Vec<String> {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/rebuild/may_differ.txt");
+    let text = std::fs::read_to_string(path).unwrap();
+    let lines = text.lines().take_while(|it| holds_all || *it != "[if every blob is held]");
+    lines
+        .filter(|it| !it.starts_with('#'))
+        .flat_map(str::split_whitespace)
+        .map(String::from)
+        .collect()
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Call {
@@ -169,9 +140,9 @@ fn tables(db: &Scratch, may_differ: &[&str]) -> BTreeSet<String> {
 }
 
 async fn everything(rig: &Rig<'_>, holds_all: bool) -> BTreeSet<String> {
+    let may_differ = may_differ(holds_all);
     let fleet = rig.ask(|txn| async move { Ok(txn.fleet().clone()) }.boxed()).await;
-    let mut all =
-        tables(rig.db, &[MAY_DIFFER, if holds_all { IF_ALL_ARE_HELD } else { &[] }].concat());
+    let mut all = tables(rig.db, &Vec::from_iter(may_differ.iter().map(String::as_str)));
     all.extend(fleet.members.iter().map(|it| {
         format!(
             "{} leaves: {}, is in maintenance: {}",
@@ -267,5 +238,40 @@ async fn dropping_the_holds_of_a_named_blob_is_no_takedown_once_the_name_has_gon
             ledger.close().await;
             assert_eq!(found.is_taken_down, is_taken_down, "{blob}, {holds_all}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_put_that_keeps_its_object_begins_its_days_anew() {
+    use protocol::catalog::{Clocks, DAY};
+    let db = &Scratch::sqlite();
+    let rig = Rig::start_upgraded(db).await;
+    // The second has become current again.
+    rig.edit(&[
+        Turn(Versioning::Enabled),
+        Put("a", 0),
+        Put("b", 0),
+        Put("b", 1),
+        RemoveNewest("b"),
+    ])
+    .await;
+    rig.edit(&[Put("once", 0)]).await;
+    rig.pass_days(30);
+    rig.back_up().await;
+    rig.call(&KEYS.map(Call::PutAgain)).await;
+    for _ in 0..2 {
+        for key in ["a", "b", "once"] {
+            let (value, now) = rig
+                .ask(move |txn| {
+                    async move { Ok((txn.object(&name(key)).await?.unwrap(), txn.now())) }.boxed()
+                })
+                .await;
+            let rule = Rule { is_enabled: true, current_days: Some(30), ..Rule::default() };
+            let is_due =
+                |days| rule.expires(key, &value, Clocks { date: day(0), ledger: now + days * DAY });
+            assert_eq!([1, 31].map(is_due), [key == "once", true], "{key}");
+        }
+        db.restore();
+        assert!(rig.catch_up_or_scan().await);
     }
 }
