@@ -55,14 +55,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keel-4](keel-4.md) | open | A detour is dealt to new nodes in the racks that are away | `scripts/repros keel-4` | |
 | [keel-5](keel-5.md) | open | An empty detour stops all repair, and fails `/readyz/reads` | `scripts/repros keel-5` | |
 | [steward-1](steward-1.md) | open | An edit just after the join secret changes is lost with the ledger's machine | `scripts/repros steward-1` | |
-| [steward-2](steward-2.md) | open | A recovery key that is ended while it is in the secret's file opens the new data key | `scripts/repros steward-2` | |
 | [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
 | [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
 | [r3-porter-1](r3-porter-1.md) | open | A vendor can't deliver a folder that has identical large files | `scripts/repros r3-porter-1` | |
 | [r3-porter-2](r3-porter-2.md) | open | A vendor's rerun sends every saved file again, and fails for one with a new date | `scripts/repros r3-porter-2` | |
 | [r3-porter-4](r3-porter-4.md) | open | A copy in place to another storage class gets 400 | `scripts/repros r3-porter-4` | |
 | | | **Open, with a test that is expected to fail** | | |
-| [lost-purge](lost-purge.md) | open | A blob that has had 410 is back for another grace after a catch-up | `known_bug_a_blob_that_was_purged_just_before_a_catch_up_stays_deleted` | a fix would have denials wait for the purge's row |
 | [recovery-8b](recovery-8b.md#a-command-while-too-few-nodes-answer) | open | A token whose revocation was lost gives a command while no node answers | `known_bug_a_revoked_token_gives_no_command_though_no_node_answers` | a fix would need the join secret in an emergency |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [undated-call](undated-call.md) | open | A link's put that was held up replaces a later master | `a_link_that_was_held_up_replaces_no_later_master` | a fix would end a link at its key's first write |
@@ -89,6 +87,21 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-page-6](r3-page-6.md) | open, with no test | On the editors' page, Search below and the ZIP ignore the view | | |
 | [r3-page-7](r3-page-7.md), r3-page-8 | open, with no test | The editors' page has unclear refusals, a narrow breadcrumb and double downloads | | |
 | | | **Fixed: lost or denied data** | | |
+| [crypt-3](crypt-3.md), crypt-4, crypt-7 | fixed | A recovery key that was printed opened nothing, and left no event | `a_command_for_the_keys_leaves_one_event_and_outlasts_the_ledger` | the commands must reach the nodes |
+| [key-files](key-files.md) | fixed | A node wrote over files of keys that it couldn't read, and drained its reserve | `files_that_make_no_sense_for_a_moment_lose_no_key_to_an_older_ring` | two small files stay |
+| [steward-2](steward-2.md) | fixed | A recovery key that was ended while in the secret's file opened the new data key | `an_ended_recovery_key_opens_no_later_key_for_being_in_a_coordinators_file` | none |
+| [rights-1](rights-1.md) | fixed | A file that was put again yesterday expired today | `a_put_that_keeps_its_object_begins_its_days_anew` | such a put writes its object's row |
+| [rights-3](rights-3.md) | fixed | An admin's `undelete` took a project's files off its quota | `what_an_admin_undeletes_stays_charged_to_its_writer_and_their_group` | none |
+| [suspect-7](suspect-7.md) | fixed | A rebuild that held every blob ended a takedown | `a_rebuild_leaves_every_table_as_it_was` | none |
+| [suspect-8](suspect-8.md) | fixed | Parts that were copied before a takedown ended it | `an_upload_with_a_part_that_was_copied_before_a_takedown_does_not_end_it` | a read in each completion |
+| [r3-restore-1](r3-restore-1.md) | fixed | After a rebuild, purged versions counted against a quota | `a_rebuild_leaves_every_table_as_it_was` | an outcome for each version whose grace ends |
+| [r3-restore-3](r3-restore-3.md) | fixed | A catch-up that was run again took a file down | `dropping_the_holds_of_a_named_blob_is_no_takedown_once_the_name_has_gone` | none |
+| [r3-restore-5](r3-restore-5.md) | fixed | After a catch-up a gateway refused to advance the epoch | `a_rebuild_that_sets_the_ledgers_clock_back_leaves_no_time_in_its_future` | none |
+| [r3-restore-6](r3-restore-6.md) | fixed | A catch-up undid `maintenance` | `maintenance_and_its_end_outlast_the_ledger` | the command takes two rounds |
+| [r3-disks-5](r3-disks-5.md) | fixed | A catch-up forgot the rot that was to be followed up | `after_a_catch_up_all_is_read_until_a_change_has_finished` | with turns, one change reads everything |
+| [r3-history-7](r3-history-7.md), forks-7 | fixed | A gateway kept a revocation that the ledger had lost | `a_gateway_forgets_a_revocation_that_no_node_had_when_the_ledger_lost_it` | none |
+| [lost-purge](lost-purge.md) | fixed | A blob that had had 410 was back after a catch-up | `a_blob_that_has_had_410_stays_deleted_through_a_catch_up` | a 410 waits for the purge's row |
+| [ended-secret](ended-secret.md) | fixed, but for a renewed secret | `retire` succeeded though too few nodes had stored it | `a_node_can_be_retired_while_too_few_are_up_to_store_that` | it then exits with 75 |
 | [r3-outside-1](r3-outside-1.md), 2, 3, 4 | fixed | `put --mhl` saved damaged files that it had not matched with their entries | `whatever_its_history_a_delivery_is_judged_by_what_was_sealed` | an unlisted file replaces nothing |
 | [r3-clients-14](r3-clients-14.md) | fixed | An older upload replaced a master that was moved onto its key | `no_model_client_undoes_a_write_that_began_later` | that upload gets 400 |
 | [r3-clients-15](r3-clients-15.md) | fixed | The retry of an older `put --to` replaced a later conditional write | the same | that retry gets 400 |
