@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     conflicts::Verdict,
-    edits::lineage_of,
+    edits::{Value, Writer, lineage_of},
     evidence::Evidence,
     expired::expired_at_copy,
     history::History,
@@ -50,6 +50,9 @@ const MOST_CONFLICTS: usize = 10;
 
 /// The copy takes no date in its future, so one that is no further off than this is waited for.
 const LONGEST_SKEW: Duration = Duration::from_secs(10);
+
+/// Of the keys that only the copy has. Release 0.3.0 may have left it millions that the original has deleted.
+const MOST_NAMED: u64 = 1000;
 
 /// What is the same for all the keys of a round.
 pub struct Copier<'a> {
@@ -190,8 +193,24 @@ impl KeyRun<'_> {
                      mirror it back, or delete it from the copy"
                     ))
                 );
+                self.note_own_key(&original, &copy);
                 return self.find_what_has_moved_on(&copy).await;
             }
+        }
+    }
+
+    /// It is no failure, since the copy has all that the original has. But it may be work to mirror back.
+    fn note_own_key(&self, original: &[KeyVersion], copy: &[KeyVersion]) {
+        let Copier { buckets, meters, .. } = self.copier;
+        let Some(shown) = copy.last().map(|it| Value::of(it, buckets.clusters.original)) else {
+            return;
+        };
+        let is_own = shown.bytes.is_some()
+            && shown.writer != Writer::Peer
+            && original.last().and_then(id_of).is_none()
+            && !original.iter().any(|it| Value::of(it, buckets.clusters.copy).stands_for(&shown));
+        if is_own && meters.own_keys.inc() < MOST_NAMED {
+            eprintln!("{}: only the copy has it", self.sites.bucket.url(&self.job.key));
         }
     }
 

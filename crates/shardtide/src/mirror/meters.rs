@@ -21,6 +21,8 @@ pub struct Meters {
     /// The copy has all that the original had at this [`uptime`].
     pub in_step_at: Arc<Mutex<Option<Duration>>>,
     pub inexact_keys: Counter,
+    /// Keys that only the copy shows, and that no mirror is known to have written.
+    pub own_keys: Counter,
     pub failed_keys: Gauge,
     pub changes: Counter,
     pub sent_bytes: Counter,
@@ -36,6 +38,7 @@ impl Meters {
     pub fn for_part(&self) -> Meters {
         Meters {
             inexact_keys: self.inexact_keys.clone(),
+            own_keys: self.own_keys.clone(),
             changes: self.changes.clone(),
             sent_bytes: self.sent_bytes.clone(),
             ..Meters::default()

@@ -125,7 +125,10 @@ impl Command {
             true => "The copy is in step.",
             false => "The copy has every version, but some with another date or ETag.",
         };
-        let text = format!("{verdict} Changes: {changes}. Sent: {}.", output::size(bytes));
+        let mut text = format!("{verdict} Changes: {changes}. Sent: {}.", output::size(bytes));
+        if meters.own_keys.get() > 0 {
+            text += " It also has keys of its own, which a run the other way would copy.";
+        }
         output.show(&json!({"changes": changes, "sent_bytes": bytes, "exact": is_exact}), text)
     }
 }

@@ -167,9 +167,16 @@ impl Mirror<'_> {
             // Only events from after the last page of keys show what has moved out of its way.
             has_more = page.has_more || of_copy.has_more || round.next.compared_to.is_some();
             if let Some(after) = &round.next.compared_to {
-                let listed = bucket.keys(from, prefix, after).await?;
-                listed.keys.iter().for_each(|key| _ = round.examine(key));
-                round.next.compared_to = listed.next;
+                let pages: [_; 2] = tokio::try_join!(
+                    bucket.keys(from, prefix, after),
+                    bucket.keys(to, prefix, after)
+                )?
+                .into();
+                let end = pages.iter().filter_map(|it| it.next.clone()).min();
+                let keys = pages.iter().flat_map(|it| &it.keys);
+                keys.filter(|&key| end.as_ref().is_none_or(|end| key <= end))
+                    .for_each(|key| _ = round.examine(key));
+                round.next.compared_to = end;
             } else if is_retry && self.follow {
                 let listed = bucket.page(to, prefix, "", Some(&place.searched_to)).await?;
                 listed

@@ -376,6 +376,12 @@ class Provenance(Conflicts):
             self.mirror()
             self.assertEqual(self.tags(COPY), {"state": state})
 
+    def test_a_run_says_if_there_is_work_to_mirror_back(self):
+        self.save("cut", b"master")
+        self.assertIn("keys of its own", self.mirror("--delete"))
+        self.back()
+        self.assertNotIn("keys of its own", self.mirror("--delete"))
+
     def test_a_copy_that_another_tool_has_made_is_adopted(self):
         self.put("cut", b"draft")
         self.save("cut", b"draft")
