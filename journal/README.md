@@ -176,7 +176,8 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 
 - [mirror](mirror.md): a second site that follows events, and deletes only on their evidence. **Partly superseded** by [mirror-safety](mirror-safety.md) and [mirror-conflicts](mirror-conflicts.md).
 - [mirror-safety](mirror-safety.md): why a copy is never the worse for its original.
-- [mirror-conflicts](mirror-conflicts.md): what a mirror may undo at the copy.
+- [mirror-conflicts](mirror-conflicts.md): what a mirror may undo at the copy. **Superseded** by [mirror-provenance](mirror-provenance.md).
+- [mirror-provenance](mirror-provenance.md): a mirror records where its edits came from, and replaces only what its source has had.
 - [whole-mirror](whole-mirror.md): every bucket, with tokens that merge as in a rebuild.
 
 ## Secrets, rights and audits

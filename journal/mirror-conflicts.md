@@ -1,5 +1,7 @@
 # What a mirror may undo at the copy
 
+**Superseded** by [mirror-provenance](mirror-provenance.md). This is how 0.3.0 decided.
+
 **The problem.** The mirror made the copy equal to the original, whatever the copy had ([mirror-back](bugs/mirror-back.md)). After a switch of sites that puts old drafts over the editors' masters.
 The same code put old values over newer ones after a restore of the original, deleted again what had been undeleted at the copy, and reset tags.
 

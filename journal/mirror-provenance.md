@@ -42,6 +42,15 @@ Only the last was built. The others were judged by histories worked through on p
 
 **A wrong guess.** The copy's log of a key was first to be cleared by the mirror's next write. The way back would then have forgotten a pruned version, and added it at its second run.
 
+## Tests
+
+`BothSites`, in [mirror_histories.py](../crates/shardtide/tests/s3/mirror_histories.py), gives each key a random history at two sites, with runs in both directions that are cut off between steps. Its model knows only what each site has shown. It fails on 0.3.0 with each kind of versioning.
+
+Its first 120 histories found two mistakes in the first build:
+
+- An editor saved a version and deleted the key. Only that version was checked, which the original had never had, so an older one was put back on top. Now every object that the marker hides is checked.
+- Tags that both sites had set to one value kept a version from being removed. Equal tags now go with their version, whichever edits set them.
+
 ## Cost
 
 - An event that displaces a version grows by about 45 bytes, and a mirrored version by about 70. A bucket's settings take four more rows to read, in the same round trip.
@@ -54,4 +63,6 @@ Only the last was built. The others were judged by histories worked through on p
 
 - An event from before version 14 names only bytes, so it is still compared with a version's date. An editor's save of the same bytes passes for the original's, if the original replaced those afterwards and before its upgrade.
 - Any writer can send the header, and so give a version up to the mirror. It could as well delete that version.
+- A setting that was removed before version 14 looks like one that was never made, so the way back can bring it back once.
+- The way back enables versioning at a first site that lacks it, if the second has it and the token is an admin's.
 - A setting has no date. An original that is restored to an older one passes that on.

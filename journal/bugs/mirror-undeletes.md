@@ -20,7 +20,8 @@ A mirror's own deletion can come late, after the original has been undeleted, an
 A copy no longer mends an accidental deletion by itself: the key fails, and the alert on the mirror's lag goes off.
 To mirror back a key that a rebuild has forgotten takes `--overwrite`, if a version with its bytes had been removed there.
 
-**Left.** Events last 400 days, so an older deletion is undone. Somebody who shares the mirror's token passes for it where the original has made the same kind of edit to those bytes, or the edit removes a marker.
-A put of the same bytes and metadata with fewer tags is not seen as the removal of a tag.
+**What that left.** Events last 400 days, so an older deletion was undone. Somebody who shared the mirror's token passed for it, two sites' clocks were compared, and a put of the same bytes with fewer tags was not seen as the removal of a tag.
 
-**Tests.** `nor_is_a_deletion_at_the_copy`, and `test_so_does_the_removal_of_one`. The test that a follower mends a deletion now has the original delete and save the key first, as it would have for a late mirror.
+**The second fix.** [The mirror records where its edits came from](../mirror-provenance.md), so tokens and clocks no longer count. A missing version that is older than the copy's events is reported. No test ages a copy by 400 days.
+
+**Tests.** `nor_is_a_deletion_at_the_copy`, and `test_so_does_the_removal_of_one`. The test that a follower mends a deletion has a second mirror make it, from a stale listing. It had used the mirror's token, which is now an editor's like any other. `no_edit_at_either_site_is_undone_*` use one token for everything, with clocks ten minutes apart.

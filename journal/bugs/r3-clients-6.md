@@ -8,4 +8,4 @@
 
 **Fix.** A conflict, a loss or a refusal of one version no longer counts. Such keys are compared when an event names them, and otherwise 256 at each retry. Their number has no bound but the bucket's keys, so a large checkpoint is saved less often.
 
-**Tests.** `scripts/repros r3-clients-6`.
+**Tests.** `test_ten_thousand_conflicts_stop_no_follower`.

@@ -1,6 +1,7 @@
 """A mirror undoes nothing at the copy that the original has never seen."""
 
 import json
+import pathlib
 import shutil
 import subprocess
 import time
@@ -109,6 +110,28 @@ class Values(Conflicts):
             self.put("other", body)
             self.eventually(lambda: self.value(COPY, "other"), body)
         self.assertEqual(self.value(COPY, "cut"), b"master")
+
+    def test_ten_thousand_conflicts_stop_no_follower(self):
+        """One is real. The others are copies of its entry in the checkpoint, and go on failing."""
+
+        def checkpoints():
+            return [it for it in pathlib.Path("shardtide/mirror").glob("*.json") if f'"{self.bucket}"' in it.read_text()]
+
+        def gate(_, path, __, forward):
+            refusal = 403, [("content-type", "application/problem+json")], b'{"detail": "no", "request_id": "0"}'
+            return refusal if "key=frame" in path else forward()
+
+        self.put(self.bucket, b"draft")
+        self.save(self.bucket, b"master")
+        first = self.start("--follow")
+        self.eventually(lambda: len(checkpoints()), 1)
+        self.kill(first)
+        saved = json.loads((path := checkpoints()[0]).read_text())
+        saved["failed"] |= {f"frame{nth}": saved["failed"][self.bucket] for nth in range(10_000)}
+        path.write_text(json.dumps(saved))
+        self.put("new", b"goes on")
+        self.start("--follow", to=relay(SECOND, gate))
+        self.eventually(lambda: self.value(COPY, "new"), b"goes on")
 
     def test_a_return_to_earlier_bytes_stays(self):
         self.set_versioning(ORIGINAL, COPY)
