@@ -1125,3 +1125,15 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [excused-date](excused-date.md) | fixed | a change dated blobs as checked, though their slivers had just failed its check |
 | [unmissed-files](unmissed-files.md) | fixed | a running node never missed its keys or its record of edits |
 | [same-checkpoints](same-checkpoints.md) | fixed | nodes that were given `--disk-kind` all wrote their checkpoints at once |
+| [r3-clients-1](r3-clients-1.md) | fixed | mirroring back brought deleted files back at the first site |
+| [r3-clients-2](r3-clients-2.md) | fixed | pruning an old version at the first site removed what an editor had restored at the second |
+| [r3-clients-3](r3-clients-3.md) | fixed | `mirror s3:// --delete` left the second site without a master that had moved to another bucket |
+| [r3-clients-4](r3-clients-4.md) | fixed | `mirror s3://` the other way disabled the first site's lifecycle rules, and undid its CORS rules and tags |
+| [r3-clients-5](r3-clients-5.md) | fixed | the mirror wiped tags that an editor had set with a put or a copy |
+| [r3-clients-6](r3-clients-6.md) | fixed | after an editor deleted 10,000 frames at the second site, `mirror --follow` copied nothing more |
+| [r3-clients-9](r3-clients-9.md) | fixed | mirroring back put a withdrawn cut over the first site's master |
+| [r3-clients-10](r3-clients-10.md) | fixed | if only the copy had versioning, the mirror deleted again what an editor had undeleted |
+| [r3-clients-12](r3-clients-12.md) | fixed | `mirror s3://` never passed on a longer default retention |
+| [r3-clients-13](r3-clients-13.md) | fixed | the mirror removed an editor's delete marker at the second site |
+| [r3-clients-18](r3-clients-18.md) | fixed | once an editor's tags had been mirrored back, the first site's next tags were not copied |
+| [issuer-groups](issuer-groups.md) | partly | the first site's issuer granted the second site's own groups |
