@@ -48,3 +48,23 @@ Three of its excuses were too wide, and [each](../crates/testkit/src/judge/rival
 - Any put of over a second could bring its blob back with no name. Now it takes a write that overlaps it.
 
 It is wider in one place, as the product is: a copy may refuse an older upload.
+
+## Refusals
+
+[count_refusals.py](../crates/shardtide/tests/s3/count_refusals.py), one run of each case, on four busy cores. A cell has the 503s, and in brackets the calls that failed. "Slow" is by 30 s.
+
+| case, and calls of each client | program | boto3 | AWS CLI | rclone | mc | s5cmd | minio-py |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| right clock: another's key, a hand-over, a lost answer; 12 | now | 0 | 0 | 0 | 0 | 0 | 0 |
+| slow: another's key; 5 | 0.3.0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| | now | 5 | 5 | 0 | 5 | 5 | 30 (5) |
+| slow: deletes what another keeps putting; 4 | 0.3.0 | 7 (2) | 0 | 0 | 6 | 3 | 12 (2) |
+| | now | 4 | 1 | 0 | 3 | 4 | 24 (4) |
+| slow: a lost answer; 3 | 0.3.0 | 0 | 0 | 0 | 0 | 0 | 15 (3) |
+| | now | 0 | 0 | 0 | 3 | 3 | 15 (3) |
+| slow: a lock file; 12 | now | 0 | 0 | 0 | 0 | 0 | 0 |
+| | with [fourth-1b](bugs/fourth-1b.md)'s patch | 0 | 0 | 0 | 4 | 4 | 0 |
+| slow: four writers of a key; 48 | now | 0 | 0 | 0 | 0 | 1 | 0 |
+| | with that patch | 11 | 2 | 0 | 3 | 3 | 8 (1) |
+
+In the last two rows 16 and 13 calls of mc ended in errors that were no refusals. A second run of the lost answer with a right clock failed one call of minio-py in three. Its retry keeps its signature, which had perhaps grown over 2 s old. That was not traced.

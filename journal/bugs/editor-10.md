@@ -16,4 +16,4 @@ The parent is looked at even if the token's scope doesn't cover it. At first it 
 
 **Cost.** While a loss is known, such a listing also walks the parent, and an old rclone can't begin a new folder beside a lost object.
 
-**Left.** An rclone with another `--user-agent` is not recognised.
+**Left.** An rclone with another `--user-agent` was not recognised, until [suspect-3](suspect-3.md).

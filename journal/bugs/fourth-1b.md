@@ -15,3 +15,8 @@ The first fix of [tools-3](tools-3.md) refused both, and MinIO's SDK then failed
 **Test.** `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second`, which is expected to fail.
 
 **A second look,** by reading, found no fix that costs ordinary clients nothing. The two runs send the same bytes at the same times, so a gateway can part them only by making an honest client wait, as the patch does, or by refusing it. A wait helps only if one client makes the calls in turn, and the bug takes two.
+
+**Two machines are now told apart.** A key's note has its last client's address. The excuse for a slow clock holds only for the same token *and* address: `test_nor_after_a_master_that_another_machine_with_its_token_signed_in_that_second`. Two clients on one address are left.
+
+**The patch has been run,** as [repeats-refused.patch](../patches/repeats-refused.patch), which applies to 0b4206cd, with `TRIAL=fourth-1b`. With a slow clock it gave [27 refusals on a busy key, for 1 without it](../one-place-for-each-write.md#refusals), and one failed call in 288. It gave 8 for a lock file. That was on one gateway.
+It is not kept. By reading, a slow minio-py behind a balancer would fail in plain use again ([order-2](order-2.md)), since each gateway delays only the repeats that it sees. To have the ledger say when to delay would mend that, and has not been tried.

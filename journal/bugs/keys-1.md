@@ -21,3 +21,6 @@ so that it is true either way, and otherwise gets 503. If it is a first try that
 
 - **Only for the `User-Agent` of the SDK for C++.** Its programs that never fork would get a 503 that they don't get today, whenever an answer is lost while another client writes the key.
 - **Only for a token that has been seen to reuse an ID.** That costs others no refusal, but takes a note for every call by its ID alone, on the path of every write. And it misses the first reuse, which is the case that the test shows.
+
+**Both were then built, for an ID and not a token.** A newly signed retry gets 503, and not its call's outcome, if the key has changed and its ID is in doubt. It is in doubt once a second call has been seen to have it, or if the retry names the SDK for C++. Others keep their outcome, since a job that is told 503 is run again, and replaces the master.
+The test is `test_one_whose_first_try_was_lost_is_not_confirmed_unmade_if_ids_are_known_to_repeat`. The SDK for C++ itself was not run, and nor was the wider patch. An ID's first reuse under another `User-Agent` is left.

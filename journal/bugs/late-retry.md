@@ -19,6 +19,8 @@ None of those was built.
 
 **Cost.** 18 bytes of the record and one row for each write by an SDK that numbers its tries. A forked process that reuses an ID gets 503 if its own first try fails too, and the key has changed.
 
-**Left.** A retry after over a week, and one from a client that doesn't number its tries, as AWS's CRT may not.
+A client that doesn't number its tries, as AWS's CRT may not, was left out at first. Now each of its tries is looked up, and recorded: `nor_does_the_retry_of_a_client_that_numbers_no_tries`.
+
+**Left.** A retry after over a week.
 
 **Tests.** `a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again`, and `nothing_from_before_a_rebuild_replaces_a_later_master`. `known_bug_nor_does_a_retry_that_comes_after_a_week` is expected to fail.
