@@ -1,9 +1,8 @@
 """A primary or a synchronous standby that fails gives up its role within seconds. See journal/early-failover.md.
 
-10. The synchronous standby takes the leader key from a primary that every standby finds silent or late.
+10. The synchronous standby takes the leader key from a primary that every standby finds unable to work.
 11. A synchronous standby that is late gives way to one that isn't.
 12. A successor first fetches whatever WAL another standby has, so that this needs no rewind.
-13. A standby that reaches a sound primary, and gets no further, is copied anew.
 
 The lease fences nobody. A deposed primary confirms nothing, since its one synchronous standby has been promoted, and
 it can name another only by a write of /sync that would fail.
@@ -11,50 +10,57 @@ it can name another only by a write of /sync that would fail.
 
 import json
 import logging
-import re
 import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import psutil
 from patroni import psycopg
 from patroni.collections import CaseInsensitiveSet
 from patroni.dcs import RemoteMember, slot_name_from_member_name
 from patroni.dcs.etcd3 import base64_encode
 from patroni.exceptions import PostgresConnectionException
 from patroni.postgresql.misc import PostgresqlRole
+from shardtide_copies import CopiesHa
 from shardtide_ha import LEADING, log_repair
-from shardtide_unconfirmed import UnconfirmedHa
-from shardtide_watch import LATE, LATE_FACTOR, Watch
+from shardtide_watch import LATE, LATE_FACTOR, Disk, Watch
 
 logger = logging.getLogger(__name__)
 
 # A standby's tag, which names the primary that it has lost.
 LOST = "lost_primary"
+# Any server's tag, while its disk is full or hangs.
+FAILING = "failing_disk"
 
 # All in seconds. While uploads wait for the loop, it pauses for this long, and for no longer than HURRY_FOR in all.
 GLANCE, HURRY_FOR = 0.1, 10
 STANDBY_LATE_FOR = 3
 # How long a promotion waits for another standby to leave the old primary, and for the WAL of one that is ahead.
 AWAIT_STANDBY, AWAIT_WAL = 1.5, 5
-# It doubles with each copy that hasn't helped.
-STRANDED_FOR = 20
+# A primary that hands its role over is silent while it stops, so a takeover waits for this much longer.
+AWAIT_SWITCHOVER = 3
 
 
 def can_relieve(member: Any) -> bool:
     return not member.nosync and not member.nofailover
 
 
-class FailoverHa(UnconfirmedHa):
+def lost_by(answer: Any) -> str | None:
+    """Patroni drops the answer of a server whose PostgreSQL doesn't run, as while it is copied."""
+    has_no_answer = not answer.reachable and not answer.member.is_running
+    return (answer.member.tags if has_no_answer else answer.tags).get(LOST)
+
+
+class FailoverHa(CopiesHa):
     def __init__(self, patroni: Any) -> None:
         super().__init__(patroni)
         self._watch: Watch | None = None
         self._watched: str | None = None
         self._hurry_since: float | None = None
         self._late_since: tuple[str, float] | None = None
-        self._progress: Any = None
-        self._stranded, self._stranded_limit, self._looked_at = 0.0, STRANDED_FOR, time.monotonic()
+        self._lost_since: float | None = None
+        self._disk = Disk(Path(self.state_handler.data_dir).parent)
+        self._disk.start()
         self.state_handler._wait_promote = self._await_promotion
 
     def _others(self) -> list[Any]:
@@ -65,7 +71,8 @@ class FailoverHa(UnconfirmedHa):
     def _run_cycle(self) -> Any:
         message = super()._run_cycle()
         self._watch_leader()
-        return self._copy_if_stranded() or message
+        self._lost_since = (self._lost_since or time.monotonic()) if self._verdict() else None
+        return self._copy_if_stranded(bool(self._watch and self._watch.is_sound)) or message
 
     def watch(self, timeout: float) -> bool:
         """Patroni's pause between two loops."""
@@ -93,14 +100,15 @@ class FailoverHa(UnconfirmedHa):
         server, leader = self.state_handler, self.cluster.leader
         name = leader.name if leader and leader.conn_url and not self.has_lock(False) else None
         if name == self._watched:
+            if self._watch:
+                self._watch.says_disk_fails = bool(leader.member.tags.get(FAILING))
             return
         if self._watch:
             self._watch.ended.set()
         self._watch, self._watched = None, name
         if name:
             primary = leader.conn_kwargs(server.config.superuser)
-            own, folder = server.connection_pool.conn_kwargs, Path(server.data_dir).parent
-            self._watch = Watch(server.name, primary, own, folder, self.wakeup)
+            self._watch = Watch(server.name, primary, server.connection_pool.conn_kwargs, self._disk, self.wakeup)
             self._watch.start()
 
     def _verdict(self) -> str | None:
@@ -108,7 +116,8 @@ class FailoverHa(UnconfirmedHa):
         return watch.verdict if watch else None
 
     def get_effective_tags(self) -> Any:
-        return super().get_effective_tags() | ({LOST: self._watched} if self._verdict() else {})
+        tags = {LOST: self._verdict() and self._watched, FAILING: self._disk.is_failing()}
+        return super().get_effective_tags() | {name: value for name, value in tags.items() if value}
 
     def process_healthy_cluster(self) -> Any:
         return self._take_over() or super().process_healthy_cluster()
@@ -118,19 +127,19 @@ class FailoverHa(UnconfirmedHa):
         server, leader, sync, why = self.state_handler, self.cluster.leader, self.cluster.sync, self._verdict()
         if not why or leader.name != self._watched or self.is_paused() or self.patroni.nofailover:
             return None
-        if self.cluster.failover and not self.cluster.failover.scheduled_at:
+        if self._is_request_due() and (not self._lost_since or time.monotonic() - self._lost_since < AWAIT_SWITCHOVER):
             return None
         is_heir = sync.leader_matches(leader.name) and len(sync.voters) == 1 and sync.matches(server.name)
         if not is_heir or server.role in LEADING or not self._has_run():
             return None
         answers = self.fetch_nodes_statuses(self._others())
-        if not answers or any(it.tags.get(LOST) != leader.name for it in answers) or self._compare_with_record():
+        if not answers or any(lost_by(it) != leader.name for it in answers) or self._compare_with_record():
             return None
         for answer in answers:
             self._make_slot_for(answer.member)
         self.dcs.refresh_lease()
         sync_key, leader_key = base64_encode(self.dcs.sync_path), base64_encode(self.dcs.leader_path)
-        successor = json.dumps(self.dcs.sync_state(server.name, [leader.name], 0))
+        successor = json.dumps(self.dcs.sync_state(server.name, [leader.name], 0) | self._succession())
         request = {
             "compare": [
                 {"key": sync_key, "target": "MOD", "mod_revision": sync.version},
@@ -217,71 +226,3 @@ class FailoverHa(UnconfirmedHa):
                 source = RemoteMember(member.name, {"conn_url": member.conn_url, "no_replication_slot": True})
                 is_fetching = bool(server.follow(source, do_reload=True))
             time.sleep(GLANCE / 2)
-
-    # Rule 13.
-
-    def _copy_if_stranded(self) -> str | None:
-        """The watch makes the primary write, so a sound standby never stands still."""
-        server, leader, now = self.state_handler, self.cluster.leader, time.monotonic()
-        elapsed, self._looked_at = min(now - self._looked_at, 2 * self.dcs.loop_wait), now
-        if not (self._watch and self._watch.is_sound and leader.checkpoint_after_promote and self._may_be_rewound()):
-            self._stranded = 0
-            return None
-        if self.is_paused() or self._async_executor.scheduled_action not in (None, self._START_AS_REPLICA):
-            return None
-        progress, is_streaming = self._look_at_recovery()
-        if progress is not None and progress != self._progress:
-            if is_streaming and self._stranded == 0:
-                self._stranded_limit = STRANDED_FOR
-            self._progress, self._stranded = progress, 0
-            return None
-        self._stranded += elapsed
-        if self._stranded < self._stranded_limit or is_streaming or not self._is_let_in(leader):
-            return None
-        if self._async_executor.busy:
-            server.cancellable.cancel()
-            return None
-        log_repair("copy_anew", f"this standby reaches {leader.name}, but has got no further in {self._stranded:.0f} s")
-        self._stranded, self._stranded_limit = 0, 2 * self._stranded_limit
-        self._async_executor.try_run_async("reinitialize", self._copy_anew, args=(self.cluster,))
-        return "copying the primary anew"
-
-    def _copy_anew(self, cluster: Any) -> Any:
-        """If /sync names it, it has the only other copy of some commits. That stays until the new one is whole."""
-        server, replaced = self.state_handler, self._beside_data("replaced")
-        server.stop("immediate", stop_timeout=self.patroni.config["retry_timeout"])
-        if cluster.sync.matches(server.name) and not replaced.exists() and self._has_room_for_copy():
-            Path(server.data_dir).rename(replaced)
-        return self._do_reinitialize(cluster)
-
-    def clone(self, *arguments: Any, **named: Any) -> Any:
-        result, replaced = super().clone(*arguments, **named), self._beside_data("replaced")
-        if result is not None and replaced.exists():
-            self._discard(replaced)
-        return result
-
-    def _look_at_recovery(self) -> tuple[Any, bool]:
-        """Gives something that changes as it gets on, if PostgreSQL runs, and whether it streams."""
-        server = self.state_handler
-        postmaster = server.is_running()
-        if not postmaster:
-            return None, False
-        if not server.is_starting():
-            with suppress(psycopg.Error, PostgresConnectionException):
-                return server.last_operation(), server.replication_state() == "streaming"
-        # It takes no connection yet. Before its title names a file of WAL, it syncs its folder, however long that takes.
-        with suppress(psutil.Error):
-            for title in (" ".join(it.cmdline()) for it in postmaster.children()):
-                if ": startup" in title:
-                    return re.findall("[0-9A-F]{24}", title) or time.monotonic(), False
-        return None, False
-
-    def _is_let_in(self, leader: Any) -> bool:
-        """If the primary refuses it, as for an old password, a copy would fail too."""
-        with (
-            suppress(psycopg.Error),
-            self.state_handler.get_replication_connection_cursor(**leader.conn_kwargs()) as cursor,
-        ):
-            cursor.execute("IDENTIFY_SYSTEM")
-            return True
-        return False

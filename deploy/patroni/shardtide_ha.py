@@ -13,7 +13,7 @@ leader key, it has no lease.
 8. No two promotions give their timelines the same number.
 
 A primary that no standby can reach also gives way, since it can confirm nothing.
-The rules go on in shardtide_unconfirmed.py and shardtide_failover.py.
+The rules go on in shardtide_unconfirmed.py, shardtide_failover.py, shardtide_copies.py and shardtide_race.py.
 """
 
 import json
@@ -34,6 +34,7 @@ from patroni.ha import Ha
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import PostgresqlRole
 from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER
+from shardtide_settings import keep_own_settings, restore_own_settings
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +70,8 @@ class GuardedConfig(ConfigHandler):
 
     def write_postgresql_conf(self, configuration: Any = None) -> None:
         """Rule 7. No commit waits until the checkpointer has read the setting, and a slow sync can hold that up."""
+        if configuration is not None:  # Only a start gives one.
+            restore_own_settings(self._postgresql.data_dir)
         if global_config.is_synchronous_mode_strict and self.recovery_conf_exists():
             for settings in self._server_parameters, configuration or {}:
                 settings.setdefault("synchronous_standby_names", SYNC_STRICT_PLACEHOLDER)
@@ -219,10 +222,12 @@ class GuardedHa(Ha):
     def _own_position(self) -> Position:
         return self.state_handler.get_replica_timeline() or 0, self.state_handler.last_operation()
 
+    def _was_primary(self) -> bool:
+        return bool(self.cluster.sync.leader_matches(self.state_handler.name))
+
     def _compare_positions(self) -> str | None:
         """Gives the reason why this server may lack commits. It also chooses a standby to catch up with."""
         server, sync = self.state_handler, self.cluster.sync
-        was_primary = sync.leader_matches(server.name)
         members = {it.name.lower(): it for it in self.cluster.members if it.name != server.name and it.api_url}
         empty = {name for name, it in members.items() if it.data.get("role") == PostgresqlRole.UNINITIALIZED}
         answers = self.fetch_nodes_statuses(list(members.values()))
@@ -238,7 +243,7 @@ class GuardedHa(Ha):
         if furthest and positions[furthest] > own:
             # A sound primary is behind nobody. A sound standby may be, by what was never confirmed, but it looks just
             # like one that has lost WAL. Fetching the rest is right for both.
-            if not was_primary:
+            if not self._was_primary():
                 address = {"conn_url": members[furthest].conn_url, "no_replication_slot": True}
                 self._source = RemoteMember(furthest, address)
             return f"{furthest} is ahead of it"
@@ -251,7 +256,7 @@ class GuardedHa(Ha):
         is_any_starting = bool(members.keys() - positions.keys() - empty)
         if now - self._started_at < (WAIT_FOR_STARTING if is_any_starting else WAIT_FOR_ABSENT):
             return "the others haven't all given their positions"
-        if was_primary and not positions and partners - empty:
+        if sync.leader_matches(server.name) and not positions and partners - empty:
             return "no other server has given its position"
         return None
 
@@ -292,6 +297,7 @@ class GuardedHa(Ha):
 
         It may then find nothing to undo in one that has gone on to another. After a failure Patroni copies it anew.
         """
+        keep_own_settings(self.state_handler.data_dir)
         control = self.state_handler.controldata()
         timeline = int(control.get("Min recovery ending loc's timeline", 0))
         if timeline > int(control.get("Latest checkpoint's TimeLineID", 0)):
@@ -436,23 +442,34 @@ class GuardedHa(Ha):
     def process_sync_replication_prepromote(self) -> bool:
         """Patroni promotes only if this succeeds."""
         was_first = self.cluster.sync.is_empty
-        if not super().process_sync_replication_prepromote():
-            return False
         try:
+            unused = self._claim_timeline()
+            if not unused or not self._name_itself_for(unused[-1]):
+                return False
             self._unconfirmed_since_promotion = global_config.is_synchronous_mode_strict and not was_first
-            return self._claim_timeline()
+            for timeline in unused[:-1]:
+                if not self._history_file(timeline).exists():
+                    self._skip_timeline(timeline)
         except Exception:
             logger.exception("No number has been claimed for the next timeline")
             return False
+        return True
+
+    def _name_itself_for(self, timeline: int) -> bool:
+        """Makes this server the leader in /sync. Rule 17 adds the timeline."""
+        return bool(super().process_sync_replication_prepromote())
 
     def _history_file(self, timeline: int) -> Path:
         return Path(self.state_handler.wal_dir, f"{timeline:08X}.history")
 
-    def _claim_timeline(self) -> bool:
-        """PostgreSQL takes the first number that has no history file, and a lost server's may have reached nobody."""
+    def _claim_timeline(self) -> range | None:
+        """PostgreSQL takes the first number that has no history file, and a lost server's may have reached nobody.
+
+        It gives the numbers to skip, and then the one that is claimed.
+        """
         own = self.state_handler.get_replica_timeline()
         if not own:
-            return False
+            return None
         while self._history_file(own + 1).exists():
             own += 1
         key = base64_encode(self.dcs.client_path("timeline"))
@@ -461,12 +478,7 @@ class GuardedHa(Ha):
         claim = {"key": key, "value": base64_encode(str(max(own, taken) + 1))}
         is_unchanged = {"key": key, "target": "MOD", "mod_revision": revision}
         request = {"compare": [is_unchanged], "success": [{"request_put": claim}]}
-        if not self._call_etcd("/kv/txn", request).get("succeeded"):
-            return False
-        for timeline in range(own + 1, taken + 1):
-            if not self._history_file(timeline).exists():
-                self._skip_timeline(timeline)
-        return True
+        return range(own + 1, max(own, taken) + 2) if self._call_etcd("/kv/txn", request).get("succeeded") else None
 
     def _skip_timeline(self, timeline: int) -> None:
         """PostgreSQL syncs the folder when it adds the next history file."""

@@ -21,35 +21,48 @@ from shardtide_ha import LEADING, GuardedHa, Position, log_repair
 logger = logging.getLogger(__name__)
 
 NOTE = "unconfirmed_after"
+# Rule 17's list. Promotions that keep failing mustn't make it grow for ever.
+SUCCESSORS, MOST_SUCCESSORS = "successors", 100
 
 
 class UnconfirmedHa(GuardedHa):
     def __init__(self, patroni: Any) -> None:
         super().__init__(patroni)
-        # A revision of /sync, and its note.
-        self._read_note: tuple[Any, Position | None] = None, None
+        # A revision of /sync, and all that it says.
+        self._read_sync: tuple[Any, dict[str, Any]] = None, {}
         # The note that stood when this server was promoted.
         self._inherited: Position | None = None
         self._rewind_in_place, self._rewind.pg_rewind = self._rewind.pg_rewind, self._rewind_undoably
         self._delete_discarded()
 
-    def _note(self) -> Position | None:
-        """Patroni's cache lacks it. None, too, unless /sync is known to be as that has it."""
+    def _whole_sync(self) -> dict[str, Any]:
+        """Patroni's cache has only its own fields. It is empty unless /sync is known to be as that has it."""
         version = self.cluster.sync.version
-        if self._read_note[0] != version:
+        if self._read_sync[0] != version:
             try:
                 found = self._call_etcd("/kv/range", {"key": base64_encode(self.dcs.sync_path)}).get("kvs", [])
             except Exception:
                 logger.exception("/sync can't be read")
-                return None
+                return {}
             if not found or str(found[0]["mod_revision"]) != str(version):
-                return None
-            note = json.loads(base64_decode(found[0]["value"])).get(NOTE)
-            self._read_note = version, note and (note[0], note[1])
-        return self._read_note[1]
+                return {}
+            self._read_sync = version, json.loads(base64_decode(found[0]["value"]))
+        return self._read_sync[1]
+
+    def _note(self) -> Position | None:
+        note = self._whole_sync().get(NOTE)
+        return (note[0], note[1]) if note else None
+
+    def _successors(self) -> list[int] | None:
+        return self._whole_sync().get(SUCCESSORS)
+
+    def _succession(self, *timelines: int) -> dict[str, Any]:
+        """What a successor adds to /sync. It confirms nothing before it names a standby, so a note still holds."""
+        fields: dict[str, Any] = {SUCCESSORS: [*(self._successors() or []), *timelines][-MOST_SUCCESSORS:]}
+        return fields | ({NOTE: note} if (note := self._note()) else {})
 
     def _write_note(self, leader: str, standbys: list[str], note: Position) -> bool:
-        value = self.dcs.sync_state(leader, standbys, 0) | {NOTE: note}
+        value = self._whole_sync() | self.dcs.sync_state(leader, standbys, 0) | {NOTE: note}
         return bool(self.dcs.set_sync_state_value(json.dumps(value), self.cluster.sync.version))
 
     def _has(self, timeline: int, place: int) -> bool:
@@ -63,6 +76,17 @@ class UnconfirmedHa(GuardedHa):
     def process_sync_replication_prepromote(self) -> bool:
         self._inherited = self._note()
         return super().process_sync_replication_prepromote()
+
+    def _name_itself_for(self, timeline: int) -> bool:
+        """In Patroni's own write, so that no crash comes between."""
+        if not global_config.is_synchronous_mode_strict or self.cluster.sync.is_empty or self._is_forced():
+            return super()._name_itself_for(timeline)
+        plain, added = self.dcs.sync_state, self._succession(timeline)
+        self.dcs.sync_state = lambda *arguments: plain(*arguments) | added
+        try:
+            return super()._name_itself_for(timeline)
+        finally:
+            self.dcs.sync_state = plain
 
     def _note_unconfirmed(self) -> None:
         server, sync = self.state_handler, self.cluster.sync
@@ -86,15 +110,22 @@ class UnconfirmedHa(GuardedHa):
     def process_unhealthy_cluster(self) -> Any:
         return self._stand_in() or super().process_unhealthy_cluster()
 
+    def _position_with_every_commit(self) -> Position | None:
+        """One that this server has, if it knows any."""
+        note = self._note()
+        return note if note and self._has(*note) else None
+
     def _stand_in(self) -> str | None:
-        """It becomes the synchronous standby of the lost primary, if neither of the two in /sync answers."""
+        """It becomes the synchronous standby of the lost primary, unless one of the two in /sync can lead."""
         server, sync = self.state_handler, self.cluster.sync
         if sync.is_empty or sync.matches(server.name, True) or self.is_paused() or self.cluster.failover:
             return None
-        if server.role in LEADING or server.is_starting() or not (note := self._note()) or not self._has(*note):
+        if server.role in LEADING or server.is_starting() or not (note := self._position_with_every_commit()):
             return None
         named = [it for it in self.cluster.members if it.api_url and sync.matches(it.name, True)]
-        if any(it.timeline for it in self.fetch_nodes_statuses(named)):
+        # One that is behind waits for this server, and may be unable to fetch from it.
+        answers, own = self.fetch_nodes_statuses(named), self._own_position()
+        if any(it.timeline and ((it.timeline, it.replay_lsn) >= own or not it.in_recovery) for it in answers):
             return None
         if not self._write_note(sync.leader, [server.name], note):
             return None
@@ -156,7 +187,7 @@ class UnconfirmedHa(GuardedHa):
         """Any other is discarded."""
         copies = list(self._beside_data("").parent.glob(self._beside_data("kept-*").name))
         needed = self._copy_for(self._note()) if copies else None
-        if self._read_note[0] == self.cluster.sync.version:
+        if self._read_sync[0] == self.cluster.sync.version:
             for copy in copies:
                 if copy != needed:
                     with suppress(OSError):

@@ -10,10 +10,14 @@ from collections import deque
 from typing import NamedTuple
 
 SERVERS = range(3)
-# How many commits and promotions. A promotion writes a record too. BOUNDS=1,2 takes much longer.
-BOUNDS = [tuple(map(int, it.split(","))) for it in os.environ.get("BOUNDS", "1,1 0,2").split()]
+OLD, NEW = "0.3.0", "this"
 FLAWS = ["any standby confirms", "the furthest leads", "a later timeline has everything", "a note of the fork, at any time",
-         "the note outlasts the wait", "a rewind is undone in silence"]
+         "the note outlasts the wait", "a rewind is undone in silence", "the list outlasts the wait"]
+
+
+def bounds(usual):
+    """How many commits and promotions. A promotion writes a record too. BOUNDS=1,2 takes much longer."""
+    return [tuple(map(int, it.split(","))) for it in os.environ.get("BOUNDS", usual).split()]
 
 
 class Sync(NamedTuple):
@@ -21,6 +25,8 @@ class Sync(NamedTuple):
     standby: int | None
     # Rule 9's note: no commit beyond this position is confirmed.
     note: tuple | None = None
+    # Rule 17's list of the timelines that were claimed since a standby was last named.
+    successors: tuple | None = None
 
 
 class Server(NamedTuple):
@@ -37,6 +43,8 @@ class Server(NamedTuple):
     unconfirmed: tuple | None = None
     # The note and its WAL from before a rewind.
     kept: tuple | None = None
+    # The timeline that it has claimed.
+    claim: int | None = None
 
 
 class World(NamedTuple):
@@ -47,6 +55,8 @@ class World(NamedTuple):
     commits: int = 0
     promotions: int = 0
     timeline: int = 1
+    # Whose steps a server may take. Those of 0.3.0 keep no list, and take their timelines in any order.
+    releases: tuple = (NEW,)
 
     def set(self, name, **fields):
         return self._replace(servers=tuple(it._replace(**fields) if n == name else it for n, it in enumerate(self.servers)))
@@ -85,7 +95,8 @@ def primary_steps(world, name, flaw):
         has_joined = me.acks[standby] > me.wal.index(me.wal[-1])
         if has_joined and (standby == sync.standby or me.acks[standby] == len(me.wal)):
             note = sync.note if flaw == "the note outlasts the wait" else None
-            yield f"names {standby}", world.write(name, Sync(name, standby, note)).set(name, naming=standby)
+            listed = sync.successors if flaw == "the list outlasts the wait" else None
+            yield f"names {standby}", world.write(name, Sync(name, standby, note, listed)).set(name, naming=standby)
 
 
 def may_name_itself(world, wal, flaw):
@@ -97,6 +108,11 @@ def may_name_itself(world, wal, flaw):
     return note and position(wal[: note[1]]) == note
 
 
+def promote(world, name, timeline):
+    me = world.servers[name]
+    return world.set(name, role="primary", wal=(*me.wal, timeline), claim=None, unconfirmed=me.unconfirmed or position(me.wal))
+
+
 def standby_steps(world, name, flaw):
     me, sync = world.servers[name], world.sync
     is_named = name in sync[:2]
@@ -104,7 +120,7 @@ def standby_steps(world, name, flaw):
     if me.kept and (me.kept[0] != sync.note or not is_named):
         yield "drops its copy", world.set(name, kept=None)
     if me.kept and me.role == "standby" and me.kept[0] == sync.note and is_named:
-        deposed = world if flaw == "a rewind is undone in silence" else world.write(name, Sync(name, other, sync.note))
+        deposed = world if flaw == "a rewind is undone in silence" else world.write(name, sync._replace(leader=name, standby=other))
         yield "undoes its rewind", deposed.set(name, wal=me.kept[1], kept=None)
     leader = world.servers[sync.leader]
     if me.role == "standby" and leader.role == "primary" and not (me.wal and has(leader.wal, me.wal)):
@@ -119,14 +135,25 @@ def standby_steps(world, name, flaw):
             wal = it.wal[: len(me.wal) + 1]
             acks = tuple(len(wal) if n == name else old for n, old in enumerate(it.acks))
             yield f"streams from {source}", world.set(name, wal=wal).set(source, acks=acks if it.role == "primary" else it.acks)
-    if me.role == "claimed":
-        if world.promotions:
-            fields = {"role": "primary", "wal": (*me.wal, world.timeline + 1), "unconfirmed": me.unconfirmed or position(me.wal)}
-            yield "is promoted", world.set(name, **fields)._replace(timeline=world.timeline + 1, promotions=world.promotions - 1)
+    if me.claim:
+        if me.claim > me.wal[-1]:
+            yield "is promoted", promote(world, name, me.claim)
+    elif me.role == "claimed":
+        if world.promotions and OLD in world.releases:
+            claim = world.timeline + 1
+            yield "is promoted by 0.3.0", promote(world, name, claim)._replace(timeline=claim, promotions=world.promotions - 1)
+        if world.promotions and me.is_current and sync.successors is not None:
+            claim = world.timeline + 1
+            after = world.write(name, sync._replace(successors=(*sync.successors, claim))).set(name, claim=claim)
+            yield "claims a timeline", after._replace(timeline=claim, promotions=world.promotions - 1)
     elif is_named:
-        yield "takes over", world.write(name, Sync(name, other)).set(name, role="claimed", unconfirmed=sync.note)
+        for release in world.releases:
+            taken = Sync(name, other) if release == OLD else Sync(name, other, sync.note, sync.successors or ())
+            yield "takes over", world.write(name, taken).set(name, role="claimed", unconfirmed=sync.note)
     elif may_name_itself(world, me.wal, flaw):
         yield "names itself", world.write(name, sync._replace(standby=name))
+    elif me.wal[-1] in (sync.successors or ()):
+        yield "names itself by its timeline", world.write(name, sync._replace(standby=name, note=(me.wal[-1], me.wal.index(me.wal[-1]) + 1)))
 
 
 def steps(world, flaw):
@@ -145,39 +172,46 @@ def is_safe(world):
     return all(has(it, world.confirmed) for it in copies if it)
 
 
-def search(all_bounds, flaw=None):
-    """Gives the steps to a loss, if there is one, and the kinds of step that were taken."""
+def explore(all_bounds, came_from, flaw=None, standbys=(1, None), releases=(NEW,)):
+    """Gives each world, the nearest first."""
     first = Server(role="primary", is_current=True)
-    starts = [World((first._replace(waits_for=standby), Server(), Server()), Sync(0, standby), (1,), *bounds)
-              for standby in (1, None) for bounds in all_bounds]
-    came_from, queue, taken = dict.fromkeys(starts), deque(starts), set()
+    queue = deque(World((first._replace(waits_for=standby), Server(), Server()), Sync(0, standby), (1,), *bounds, releases=releases)
+                  for standby in standbys for bounds in all_bounds)
+    came_from.update(dict.fromkeys(queue))
     while queue:
-        world = queue.popleft()
-        if not is_safe(world):
-            path = []
-            while came_from[world]:
-                world, what = came_from[world]
-                path.insert(0, what)
-            return path, taken
+        yield (world := queue.popleft())
         for what, after in steps(world, flaw):
             if after not in came_from:
                 came_from[after] = world, what
-                taken.add(what[2:])
                 queue.append(after)
+
+
+def path_to(world, came_from):
+    return [*path_to(came_from[world][0], came_from), came_from[world][1]] if came_from[world] else []
+
+
+def search(all_bounds, releases, flaw=None):
+    """Gives the steps to a loss, if there is one, and the kinds of step that were taken."""
+    came_from = {}
+    loss = next((it for it in explore(all_bounds, came_from, flaw, releases=releases) if not is_safe(it)), None)
     print(len(came_from), "states")
-    return None, taken
+    return loss and path_to(loss, came_from), {it[1][2:] for it in came_from.values() if it}
 
 
 class LeadModel(unittest.TestCase):
     def test_no_confirmed_commit_is_lost(self):
-        loss, taken = search(BOUNDS)
-        self.assertIsNone(loss)
-        self.assertLessEqual({"confirms", "names itself", "undoes its rewind", "takes over"}, taken)
+        taken = set()
+        # With MIXED=1 each step may be either release's, which takes five times as long.
+        for releases in [(OLD, NEW)] if os.environ.get("MIXED") else [(OLD,), (NEW,)]:
+            loss, kinds = search(bounds("1,1 0,2"), releases)
+            self.assertIsNone(loss)
+            taken |= kinds
+        self.assertLessEqual({"confirms", "names itself", "names itself by its timeline", "undoes its rewind", "takes over"}, taken)
 
     def test_each_flaw_loses_one(self):
         for flaw in FLAWS:
             with self.subTest(flaw):
-                loss, _ = search([(1, 1), (0, 3)], flaw)
+                loss, _ = search([(1, 1), (0, 3)], (OLD,), flaw) if "list" not in flaw else search([(1, 1)], (NEW,), flaw)
                 print(flaw, loss)
                 self.assertTrue(loss)
 

@@ -1,12 +1,14 @@
-"""What the packaged Patroni does by itself about a fault: rules 9 to 13, on the stand-ins of who_may_lead.py."""
+"""What the packaged Patroni does by itself about a fault: rules 9 to 17, on the stand-ins of who_may_lead.py."""
 
 import json
 import logging
+import shutil
 import subprocess
 import sys
 import unittest
 from pathlib import Path
-from unittest.mock import MagicMock
+from tempfile import TemporaryDirectory
+from unittest.mock import MagicMock, patch
 
 import psycopg2
 
@@ -14,7 +16,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parent))
 from who_may_lead import END, SYNC_STRICT_PLACEHOLDER, Rig, Role, encode
 
 # isort: split
-from shardtide_watch import ASK_EVERY, Reading, Suspicion
+from shardtide_ha import GuardedConfig
+from shardtide_watch import ASK_EVERY, Reading, Suspicion, Watch, grow_and_read
 
 PROMPT = Reading(True, 0.002)
 
@@ -48,9 +51,56 @@ class Verdicts(unittest.TestCase):
 
     def test_a_standby_that_is_no_better_has_no_say(self):
         self.assertIsNone(self.seconds_to_verdict(0.001, 1, own_sync=0.3))
-        self.assertIsNone(self.seconds_to_verdict(0.001, 1e9, own_sync=1))
+        self.assertIsNone(self.seconds_to_verdict(0.001, 3.9, own_sync=1))
+        self.assertIsNone(self.seconds_to_verdict(0.001, 1e9, own_sync=1e9))
         self.assertIsNone(self.seconds_to_verdict(1e9, 1e9, own_answer=1))
         self.assertIsNone(self.seconds_to_verdict(1e9, 1e9, elapsed=10))
+
+    def test_one_that_is_slow_has_a_say_once_the_primary_is_four_times_as_slow(self):
+        self.assertEqual(self.seconds_to_verdict(0.001, 1e9, own_sync=1), 10)
+
+    def watch(self, commits_until=1e9, flush_lag=0, receives=True, own_disk_fails=False, says_disk_fails=False):
+        """Runs the watch's own loop for 12 s, and gives its verdict, and whether it would copy from that primary."""
+        watch, ticks = Watch("third", {}, {}, MagicMock(is_failing=lambda: own_disk_fails), lambda: None), [0]
+
+        def tick(_):
+            ticks[0] += ASK_EVERY
+            watch._own.row = ticks[0] if receives else 0
+            return ticks[0] > 12
+
+        def commit():
+            return PROMPT if ticks[0] < commits_until else Reading(False, ticks[0] - commits_until)
+
+        watch.ended, watch._commit.row, watch.says_disk_fails = MagicMock(wait=tick), (flush_lag,), says_disk_fails
+        watch._probes = [MagicMock(read=it) for it in (lambda: PROMPT, commit, lambda: PROMPT, lambda: PROMPT)]
+        with patch("time.monotonic", lambda: ticks[0]):
+            watch.run()
+        return bool(watch.verdict), watch.is_sound
+
+    def test_an_old_lag_does_not_excuse_a_primary_that_hangs(self):
+        """operator-1"""
+        self.assertEqual(self.watch(), (False, True))
+        for lag in 0.6, 60:
+            self.assertEqual(self.watch(commits_until=1, flush_lag=lag), (True, False))
+
+    def test_a_primary_whose_disk_fails_is_lost_only_to_a_standby_whose_own_works(self):
+        """operator-2"""
+        self.assertEqual(self.watch(says_disk_fails=True), (True, False))
+        self.assertEqual(self.watch(says_disk_fails=True, own_disk_fails=True), (False, False))
+        self.assertEqual(self.watch(commits_until=1, own_disk_fails=True), (False, False))
+
+    def test_a_primary_that_commits_and_sends_nothing_is_lost(self):
+        """operator-5"""
+        self.assertEqual(self.watch(receives=False), (True, True))
+        self.assertEqual(self.watch(receives=False, own_disk_fails=True), (False, True))
+
+    def test_a_full_disk_fails_its_probe(self):
+        with TemporaryDirectory() as folder:
+            file = Path(folder, "growth")
+            grow_and_read(file)
+            file.symlink_to("/dev/full")
+            self.assertRaisesRegex(OSError, "No space", grow_and_read, file)
+            self.assertFalse(list(Path(folder).iterdir()))
 
 
 class Repairs(Rig):
@@ -102,6 +152,57 @@ class Repairs(Rig):
                 spoil()
                 self.assertFalse(self.leads_after(15))
                 self.assertEqual(self.etcd["leader"], "primary")
+
+    def test_a_request_of_the_operator_delays_a_takeover_and_no_more(self):
+        """operator-3"""
+        for request in {"leader": "primary", "member": "standby"}, {"member": "third"}, {"leader": "primary", "scheduled_at": "2001-01-01T00:00:00Z"}:
+            with self.subTest(request):
+                self.setUp()
+                self.lose_primary()
+                self.etcd["failover"] = request
+                self.leads_after(2)
+                self.assertEqual(self.etcd["leader"], "primary")
+                self.leads_after(2)
+                self.assertEqual(self.etcd["leader"], "standby")
+
+    def test_a_third_server_that_is_being_copied_has_its_say_but_one_that_has_died_has_none(self):
+        for state, leader in ("creating replica", "standby"), ("running", "primary"):
+            self.setUp()
+            self.lose_primary()
+            self.answers["third"] = None
+            self.etcd["members/third"] = json.loads(self.etcd["members/third"]) | {"state": state, "tags": {"lost_primary": "primary"}}
+            self.leads_after(1)
+            self.assertEqual(self.etcd["leader"], leader)
+
+    def test_a_standby_hears_what_the_primary_says_of_its_disk(self):
+        self.follow("standby")
+        self.ha._disk.is_failing = lambda: True
+        self.etcd["members/primary"] = json.loads(self.etcd["members/primary"]) | {"tags": self.ha.get_effective_tags()}
+        self.leads_after(1)
+        self.assertIs(self.ha._watch.says_disk_fails, True)
+
+    # Rule 17
+
+    def test_sync_lists_each_claimed_timeline_until_a_standby_is_named(self):
+        self.lose_primary()
+        self.leads_after(1)
+        self.assertEqual(self.sync()["successors"], [])
+        self.assertTrue(self.leads_after(1))
+        self.assertEqual(self.sync()["successors"], [3])
+        del self.etcd["leader"], self.etcd.call_rpc
+        self.succeed()
+        self.assertEqual(self.sync()["successors"], [3, 4])
+        self.stream("primary", END + 100, END + 100)
+        self.assertNotIn("successors", self.sync())
+
+    def test_a_successor_fetches_what_another_has_only_until_it_is_promoted(self):
+        for successors, source in ([], "third"), ([3], "third"), ([2], None), (None, None):
+            self.setUp()
+            self.etcd["sync"] = {"leader": "standby", "sync_standby": "primary", "successors": successors}
+            self.other("third", END + 1)
+            self.start("standby")
+            self.assertFalse(self.leads_after(100))
+            self.assertEqual(self.source(), source)
 
     # Rule 11
 
@@ -162,22 +263,105 @@ class Repairs(Rig):
         self.assertEqual(self.is_copied_anew(), 1)
         self.assertEqual(self.is_copied_anew(**{"is_running.return_value": None}), 1)
 
-    def test_the_only_other_copy_of_some_commits_stays_while_it_is_replaced(self):
-        self.follow("standby")
-        Path(self.server.data_dir).mkdir()
-        Path(self.server.data_dir, "page").write_text("whole")
-        self.ha._watch.is_sound, self.ha._do_reinitialize = True, MagicMock()
-        self.server.replication_state.return_value = None
-        self.leads_after(30)
-        self.ha._do_reinitialize.assert_called_once()
-        self.assertEqual(Path(f"{self.server.data_dir}.replaced/page").read_text(), "whole")
-
     def test_no_other_is(self):
         self.assertFalse(self.is_copied_anew(**{"replication_state.return_value": "streaming"}))
         self.assertFalse(self.is_copied_anew(**{"get_replication_connection_cursor.side_effect": psycopg2.OperationalError}))
         self.assertFalse(self.is_copied_anew(lambda: self.server.last_operation.configure_mock(return_value=END + self.now)))
         self.assertFalse(self.is_copied_anew(lambda: setattr(self.ha._watch, "is_sound", False)))
         self.assertFalse(self.is_copied_anew(lambda: self.etcd.__setitem__("sync", {"leader": "standby", "sync_standby": "third"})))
+
+    # Rule 14, for operator-5
+
+    def strand(self, name, copy, has_room=True):
+        """`copy` stands for pg_basebackup. It gives what the copies hold, with nothing that is discarded."""
+        self.setUp()
+        self.follow(name)
+        data = self.data = Path(self.server.data_dir)
+        data.mkdir()
+        (data / "page").write_text("old")
+        (data / "postgresql.auto.conf").write_text("own")
+        self.server.data_directory_empty = lambda: not data.exists()
+        self.server.remove_data_directory = lambda: shutil.rmtree(data, ignore_errors=True)
+        self.server.get_postgres_role_from_data_directory.return_value = Role.REPLICA
+        self.server.replication_state.return_value = None
+        self.ha._watch.is_sound, self.ha._has_room_for_copy = True, lambda: has_room
+        self.ha._make_copy = MagicMock(side_effect=lambda *_: self.server.remove_data_directory() or copy())
+
+    def pages(self):
+        return {it.parent.name: it.read_text() for it in self.data.parent.glob("*/page")}
+
+    def copy_whole(self):
+        self.data.mkdir()
+        (self.data / "page").write_text("new")
+        (self.data / "postgresql.auto.conf").write_text("the primary's")
+        return True
+
+    def test_a_copy_stays_while_it_is_replaced_and_is_back_if_that_fails(self):
+        for name in "standby", "third":
+            self.strand(name, lambda: self.assertEqual(self.pages(), {"postgres.replaced": "old"}))
+            self.leads_after(30)
+            self.ha._make_copy.assert_called_once()
+            self.assertEqual(self.pages(), {"postgres": "old"})
+
+    def test_it_is_gone_before_a_whole_one_starts(self):
+        self.strand("standby", self.copy_whole)
+        started_with = []
+        self.server.follow.side_effect = lambda *_, **__: started_with.append(self.pages())
+        self.leads_after(30)
+        self.assertEqual(started_with[-1], {"postgres": "new"})
+        self.assertNotIn({"postgres": "new", "postgres.replaced": "old"}, started_with)
+
+    def test_after_a_power_cut_the_old_one_is_back_unless_the_new_one_was_whole(self):
+        for is_whole in False, True:
+            self.strand("standby", None)
+            self.data.rename(f"{self.data}.replaced")
+            if is_whole:
+                self.copy_whole()
+            del self.etcd["leader"]
+            self.leads_after(1)
+            self.assertEqual(self.pages(), {"postgres": "new" if is_whole else "old"})
+
+    def test_a_copy_is_given_up_once_its_source_has_lost_the_lead(self):
+        for leader, ends in ("primary", False), ("standby", True), (None, True):
+            def hang(leader=leader):
+                self.etcd["leader"] = leader or ""
+                if not leader:
+                    del self.etcd["leader"]
+                self.ha.load_cluster_from_dcs()
+                self.ha.handle_long_action_in_progress()
+
+            self.strand("third", hang)
+            self.leads_after(30)
+            self.assertEqual(self.server.cancellable._kill_process.called, ends)
+
+    def test_without_room_a_copy_goes_first_only_while_the_other_two_confirm_commits(self):
+        for name, other, position, goes in (
+            ("third", "standby", END + 1, True), ("third", "standby", END, False), ("third", "standby", None, False), ("standby", "third", END + 1, False),
+        ):
+            with self.subTest((name, position)):
+                self.strand(name, self.copy_whole, has_room=False)
+                self.etcd["members/primary"] = json.loads(self.etcd["members/primary"]) | {"timeline": 2}
+                self.other(other, position)
+                self.leads_after(100)
+                self.assertEqual(self.pages(), {"postgres": "new" if goes else "old"})
+
+    def test_a_server_starts_with_its_own_settings_after_a_copy_or_a_rewind(self):
+        """operator-7"""
+        def rewind_twice():
+            self.server.controldata.return_value = {}
+            self.ha._pg_rewind = lambda _: (self.data / "postgresql.auto.conf").write_text("the primary's")
+            self.ha._rewind_undoably({})
+            self.ha._rewind_undoably({})
+
+        for replace in lambda: self.leads_after(30), rewind_twice:
+            self.strand("third", self.copy_whole)
+            replace()
+            config = MagicMock(spec=GuardedConfig, _postgresql=self.server, recovery_conf_exists=lambda: False)
+            with patch("patroni.postgresql.config.ConfigHandler.write_postgresql_conf"):
+                for expected in "own", "altered":
+                    GuardedConfig.write_postgresql_conf(config, {})
+                    self.assertEqual((self.data / "postgresql.auto.conf").read_text(), expected)
+                    (self.data / "postgresql.auto.conf").write_text("altered")
 
     # Rule 9
 

@@ -99,6 +99,7 @@ class Rig(unittest.TestCase):
         self.enterContext(patch("time.monotonic", lambda: self.now))
         self.enterContext(patch("time.sleep", lambda seconds: setattr(self, "now", self.now + seconds)))
         self.enterContext(patch("shardtide_failover.Watch", lambda *_: MagicMock(verdict=None, is_sound=False)))
+        self.enterContext(patch("shardtide_failover.Disk", lambda _: MagicMock(is_failing=lambda: False)))
         self.etcd["initialize"], self.etcd["status"] = "1234567890", {"optime": END}
         self.etcd["config"] = {"synchronous_mode": True, "synchronous_mode_strict": True}
         self.etcd["sync"] = {"leader": "primary", "sync_standby": "standby"}

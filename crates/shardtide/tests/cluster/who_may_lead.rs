@@ -23,3 +23,8 @@ fn a_ledger_server_that_fails_gives_up_its_role() {
 fn no_order_of_failovers_loses_a_confirmed_commit() {
     pass("lead_model.py");
 }
+
+#[test]
+fn with_two_sound_machines_one_leads_after_any_crash() {
+    pass("somebody_leads.py");
+}
