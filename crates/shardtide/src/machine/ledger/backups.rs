@@ -18,13 +18,21 @@ use prometheus_client::{
     registry::Registry,
 };
 use serde::{Deserialize, Deserializer, de::Error};
-use tokio::{process::Command, time::sleep};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 use walkdir::WalkDir;
 
-use super::{Access, BEGAN, POSTGRES, access::postgres_programs};
+use super::{
+    Access, BEGAN, POSTGRES,
+    access::postgres_programs,
+    era::{self, Era},
+};
 use crate::{
     log_queue::log,
     machine::{
+        files,
         hosts::Role,
         settings,
         supervisor::{output, retry},
@@ -34,6 +42,11 @@ use crate::{
 
 /// A try that fails may have copied the whole ledger first.
 const RETRY_AFTER: Duration = Duration::from_secs(600);
+
+/// In DATA, and not with the ledger, so that it outlasts a restore. It has the newest backup's era.
+const BACKED_UP: &str = "backed-up";
+
+const LOOK_AT_ERA_EVERY: Duration = Duration::from_secs(5);
 
 /// A rebuild may have to start over from the same backup, for as long as the nodes' edits reach back.
 const KEEP_AFTER_RESTORE: Duration = Duration::from_hours(30 * 24);
@@ -118,11 +131,30 @@ impl<'a> Backups<'a> {
     pub async fn run(&self) {
         self.publish(self.list().last());
         loop {
-            let pause = self.take_if_due().await.unwrap_or_else(|why| {
-                log!("backup: {why:#}");
-                self.settings.backup_every
-            });
-            sleep(pause.min(RETRY_AFTER)).await;
+            match self.take_if_due().await {
+                Ok(left) => drop(timeout(left.min(RETRY_AFTER), self.next_era()).await),
+                Err(why) => {
+                    log!("backup: {why:#}");
+                    sleep(self.settings.backup_every.min(RETRY_AFTER)).await;
+                }
+            }
+        }
+    }
+
+    /// Of this server's own copy, which may be behind the primary's.
+    async fn era(&self) -> Option<Era> {
+        let answer = output(self.client("psql").ok()?.args(["-XAtc", era::QUERY])).await;
+        Era::parse(&answer.ok()?).ok()?
+    }
+
+    fn is_new(&self, era: Option<Era>) -> bool {
+        let noted = fs::read(self.machine.data.join(BACKED_UP)).unwrap_or_default();
+        era.is_some_and(|it| it.outdates(serde_json::from_slice(&noted).unwrap_or_default()))
+    }
+
+    async fn next_era(&self) {
+        while !self.is_new(self.era().await) {
+            sleep(LOOK_AT_ERA_EVERY).await;
         }
     }
 
@@ -147,9 +179,14 @@ impl<'a> Backups<'a> {
         earlier.retain(|it| it.system == system);
         self.publish(earlier.last());
         let age = earlier.last().and_then(|it| it.began.elapsed().ok());
-        if let Some(left) = age.and_then(|age| self.settings.backup_every.checked_sub(age)) {
+        let era = self.era().await;
+        if let Some(left) = age.and_then(|age| self.settings.backup_every.checked_sub(age))
+            && !self.is_new(era)
+        {
             return Ok(left);
         }
+        // Names differ only by whole seconds.
+        sleep(Duration::from_secs(1).saturating_sub(age.unwrap_or(Duration::MAX))).await;
         let (backup, draft) =
             (Backup { began: SystemTime::now(), system }, self.folder.join("draft"));
         tokio::fs::remove_dir_all(&draft).await.ok();
@@ -175,6 +212,7 @@ impl<'a> Backups<'a> {
         for old in earlier.iter().rev().skip(self.settings.backups_kept.get() - 1) {
             self.delete(old).await?;
         }
+        files::replace(&self.machine.data.join(BACKED_UP), serde_json::to_vec(&era)?)?;
         Ok(Duration::ZERO)
     }
 

@@ -96,6 +96,26 @@ impl Etcd<'_> {
         Ok(answer["succeeded"] == true)
     }
 
+    /// Whether this machine's member is etcd's leader.
+    pub async fn leads(&self) -> Result<bool> {
+        let own = &self.machine.host.name;
+        let status: Value = self.call(own, "maintenance/status", json!({})).await?;
+        Ok(status["leader"] == status["header"]["member_id"])
+    }
+
+    pub async fn hand_lead_to(&self, host: &str) -> Result<()> {
+        let own = &self.machine.host.name;
+        let Members { members } = self.call(own, "cluster/member/list", json!({})).await?;
+        let member = members.iter().find(|it| it.is_on(host)).context("it is no member")?;
+        let target = json!({ "targetID": member.id });
+        self.call::<Value>(own, "maintenance/transfer-leadership", target).await.map(drop)
+    }
+
+    pub async fn metrics(&self, host: &str) -> Result<String> {
+        let request = self.access.https.get(format!("https://{host}:{ETCD_PORT}/metrics"));
+        Ok(request.send().await?.text().await?)
+    }
+
     async fn find(&self, key: &str) -> Result<Value> {
         let range = json!({ "key": BASE64_STANDARD.encode(key) });
         let found: Value = self.call(&self.machine.host.name, "kv/range", range).await?;

@@ -3,14 +3,16 @@
 mod access;
 mod backups;
 mod directory;
+mod era;
 mod etcd;
+mod etcd_lead;
 mod founding;
 mod health;
 mod lag;
 mod patroni;
 mod tuning;
 
-use futures::future::join;
+use futures::future::{join, join4};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -70,7 +72,12 @@ pub async fn serve(machine: &'static Machine, access: &'static Access, stop: &Ca
     let Some((patroni, backups)) = stop.run_until_cancelled(opened).await else { return };
     // A primary that stops gives up its lease in etcd, so that no standby waits for it to lapse.
     let (etcd, released) = (Etcd { machine, access }, CancellationToken::new());
-    let watches = join(
+    let folder = machine.data.join(FOLDER);
+    let watches = join4(
+        etcd_lead::leave_a_slow_disk(&etcd),
+        health.watch("disk", async || {
+            health::has_room(&folder) && !patroni.finds_disk_failing().await
+        }),
         health.watch("etcd", async || etcd.has_key("/").await.is_ok()),
         health.watch("Patroni", async || patroni.is_alive().await),
     );

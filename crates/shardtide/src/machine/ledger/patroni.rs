@@ -87,6 +87,11 @@ impl<'a> Patroni<'a> {
         self.call(Method::GET, "liveness", Value::Null).await.is_ok()
     }
 
+    /// By `Disk` in `deploy/patroni/shardtide_watch.py`.
+    pub async fn finds_disk_failing(&self) -> bool {
+        self.server().await.is_ok_and(|it| it["tags"]["failing_disk"] == true)
+    }
+
     async fn server(&self) -> Result<Value> {
         Ok(self.call(Method::GET, "patroni", Value::Null).await?.json().await?)
     }
