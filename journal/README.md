@@ -125,6 +125,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [who-may-lead](who-may-lead.md): which of the ledger's servers may take the lead, and the table of faults.
 - [early-failover](early-failover.md): ending a primary's lease in seconds, and taking a sick disk for a failure.
 - [unconfirmed-primary](unconfirmed-primary.md): who may lead after a primary that confirmed nothing, and a model check of it.
+- [two-sound-machines](two-sound-machines.md): probes that do real work, copies that stay, and a check that somebody always leads.
 - [unsafe-ledger](unsafe-ledger.md): refusing a PostgreSQL that may lose commits, bare mount points and plain HTTP.
 
 ## A ledger that is lost, or has gone back

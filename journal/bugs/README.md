@@ -48,7 +48,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-clients-11](r3-clients-11.md) | open | `events --post --since 0s` misses what is saved before its gateway first answers | `scripts/repros r3-clients-11` | |
 | [r3-outside-13](r3-outside-13.md) | open | A copy in place that asks for encryption gets 400 | `scripts/repros r3-outside-13` | |
 | [r3-outside-17](r3-outside-17.md) | open | A publication on the ledger's database stops all uploads | `scripts/repros r3-outside-17` | |
-| [r3-operator-10](r3-operator-10.md) | open | A slow disk under the primary and etcd's leader stops uploads for 20 s | `scripts/repros r3-operator-10` | |
+| [r3-operator-10](r3-operator-10.md) | fixed | A slow disk under the primary and etcd's leader stops uploads for 20 s | `scripts/repros r3-operator-10` | |
 | [keel-1](keel-1.md) | open | A slow upload gets 503 once a change has replaced the dead nodes | `scripts/repros keel-1` | |
 | [keel-2](keel-2.md) | open | `put` gives up, and never sends again the parts that are on too few shards | `scripts/repros keel-2` | |
 | [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
@@ -1137,3 +1137,12 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [r3-clients-13](r3-clients-13.md) | fixed | the mirror removed an editor's delete marker at the second site |
 | [r3-clients-18](r3-clients-18.md) | fixed | once an editor's tags had been mirrored back, the first site's next tags were not copied |
 | [issuer-groups](issuer-groups.md) | partly | the first site's issuer granted the second site's own groups |
+| [r3-operator-1](r3-operator-1.md) | fixed | a primary whose disk hung kept its role, if a standby had been slow just before |
+| [r3-operator-2](r3-operator-2.md) | fixed | a primary whose disk was full kept its role, and `status` said nothing |
+| [r3-operator-3](r3-operator-3.md) | fixed | a switchover kept a primary whose disk hung in its role |
+| [r3-operator-4](r3-operator-4.md) | fixed | nobody led after a crash, while a switchover was scheduled |
+| [r3-operator-5](r3-operator-5.md) | fixed | both sound standbys dropped their copies when the primary's reads hung |
+| [r3-operator-6](r3-operator-6.md) | fixed | a new fleet's only backups couldn't be restored by the manual's steps |
+| [r3-operator-7](r3-operator-7.md) | fixed | a failover replaced a server's `ALTER SYSTEM` with another's |
+| [r3-operator-8](r3-operator-8.md) | fixed | nobody led if a successor crashed at once, and the old primary was back |
+| [r3-operator-9](r3-operator-9.md) | fixed | nobody led if a successor crashed before its promotion, and the third server was ahead |
