@@ -134,6 +134,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [read-leases](read-leases.md): nine nodes answer for a thousand that the ledger has not gone back.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.
+- [outcomes](outcomes.md): whatever an answer promises is in the record, and a test that compares every table after a rebuild.
 - [catalog-snapshots](catalog-snapshots.md): a daily copy of the names, locks and tokens on the nodes, so that no backup is needed for them.
 - [catching-up](catching-up.md): a ledger that reads only the rows that it lacks, and the fence between two copies.
 - [one-history](one-history.md): why a rebuild drops what a stale copy of the ledger wrote, and how it knows.

@@ -75,6 +75,9 @@ pub fn spoils_the_catalog(row: &Row) -> bool {
                 | Outcome::Setting { .. }
                 | Outcome::Called { .. }
                 | Outcome::Unchanged { .. }
+                | Outcome::Renewed { .. }
+                | Outcome::HoldForgotten { .. }
+                | Outcome::Maintenance { .. }
                 | Outcome::PieceSaved { .. }
         )
     })

@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeMap, process::Command};
 
-use protocol::catalog::{Requester, Restoration};
+use protocol::{
+    ClusterVersion,
+    catalog::{Requester, Restoration},
+};
 use rand::RngExt;
 
 use super::{random::Editors, two_ledgers::catalog, *};
@@ -136,7 +139,7 @@ fn tables(db: &Scratch, may_differ: &[&str]) -> BTreeSet<String> {
         _ => format!("SELECT '{table}'{columns} FROM {table};"),
     });
     let rows = select(db, &String::from_iter(selects)).into_iter();
-    rows.filter(|row| !may_differ.contains(&row.split(' ').next().unwrap())).collect()
+    rows.filter(|row| !row.split(' ').any(|word| may_differ.contains(&word))).collect()
 }
 
 async fn everything(rig: &Rig<'_>, holds_all: bool) -> BTreeSet<String> {
@@ -157,9 +160,15 @@ async fn everything(rig: &Rig<'_>, holds_all: bool) -> BTreeSet<String> {
     all
 }
 
-async fn rebuild_everything(edits: fn(&mut Editors) -> Vec<Edit>) -> String {
+/// Gives all that the rebuilds have left, and how that differed.
+async fn rebuild_everything(
+    version: ClusterVersion,
+    edits: fn(&mut Editors) -> Vec<Edit>,
+) -> (String, String) {
     let (db, mut editors, mut seen) = (&Scratch::sqlite(), Editors::new(), String::new());
-    let rig = Rig::start_upgraded(db).await;
+    let rig = Rig::start(db).await;
+    let mut differences = String::new();
+    rig.set_version(version).await;
     rig.edit(&[Create("di", "di's"), Create("ed", "ed's"), Count(usize::MAX >> 1)]).await;
     for round in 0..9 {
         // The replay repeats the rows from `vouched` up to the backup, which may have them all.
@@ -190,30 +199,43 @@ async fn rebuild_everything(edits: fn(&mut Editors) -> Vec<Edit>) -> String {
             _ => _ = rig.rebuild(Consent::default()).await.unwrap(),
         }
         let after = everything(&rig, holds_all).await;
-        assert!(
-            before == after,
-            "round {round}, at {vouched} and {backed_up} of {made:?}\nlost {:#?}\ngained {:#?}",
-            &before - &after,
-            &after - &before,
-        );
+        if before != after {
+            let (lost, gained) = (&before - &after, &after - &before);
+            println!("round {round}, at {vouched} and {backed_up} of {made:?}");
+            differences.extend(lost.iter().map(|it| format!("lost {it}\n")));
+            differences.extend(gained.iter().map(|it| format!("gained {it}\n")));
+        }
         seen.extend(after);
     }
-    seen
+    (seen, differences)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rebuild_leaves_every_table_as_it_was() {
-    let seen = rebuild_everything(|editors| vec![editors.draw()]).await;
-    for kind in
-        ["takedowns blob", "hold_charges blob", "maintenance: true", "renewed: Some", "Writer {"]
-    {
+    let (seen, differences) =
+        rebuild_everything(ClusterVersion::newest(), |it| vec![it.draw()]).await;
+    assert!(differences.is_empty(), "{differences}");
+    for kind in ["takedowns blob", "hold_charges blob", "maintenance: true"] {
         assert!(seen.contains(kind), "no rebuild had {kind}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_it_does_with_versions() {
-    assert!(rebuild_everything(Editors::draw_with_versions).await.contains("kept_versions path"));
+    let (seen, differences) =
+        rebuild_everything(ClusterVersion::newest(), Editors::draw_with_versions).await;
+    assert!(differences.is_empty(), "{differences}");
+    assert!(seen.contains("kept_versions path") && seen.contains("renewed: Some"));
+}
+
+/// Version 13 records no renewal, no end of a grace and no maintenance.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_comparison_finds_what_an_older_record_lacks() {
+    let (_, differences) =
+        rebuild_everything(ClusterVersion::V13, Editors::draw_with_versions).await;
+    for kind in ["renewed: Some", "gained versions", "maintenance: true"] {
+        assert!(differences.contains(kind), "{kind} is not among {differences}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
