@@ -146,21 +146,19 @@ impl Staged {
         Ok(stripes.iter().map(|it| it.volume).filter(|it| !well.contains(it)).collect())
     }
 
-    /// For stripes that have failed their check. If that is because their volumes are away, it copies them
-    /// elsewhere, or waits a moment. A part's stripes are not this request's to replace.
+    /// For stripes that have failed their check. If their volumes are away, or a change has replaced
+    /// nodes that had them, it copies them or waits a moment. A part's stripes are not this request's to replace.
     async fn leave(&mut self, away: BTreeSet<Volume>, why: Error, since: Instant) -> Result<()> {
-        if away.is_empty() {
+        let is_readable = matches!(&why, Error::Unavailable(_, why) if why == TOO_WEAK);
+        let mut stranded: Vec<(usize, Stripe)> = vec![];
+        self.last.slot().release();
+        if is_readable && let Earlier::Own(saving) = &self.earlier {
+            stranded = self.stranded_among(saving).await?;
+        }
+        if away.is_empty() && stranded.is_empty() {
             return Err(why);
         }
         self.claim.check()?;
-        self.last.slot().release();
-        let is_readable = matches!(&why, Error::Unavailable(_, why) if why == TOO_WEAK);
-        let mut stranded: Vec<(usize, Stripe)> = vec![];
-        if is_readable && let Earlier::Own(saving) = &self.earlier {
-            stranded
-                .extend(saving.certified().await?.stripes.iter().map(|it| it.stripe).enumerate());
-            stranded.retain(|(_, it)| !self.client.writes_to(it.id.volume));
-        }
         let due = (COPY_TAKES * stranded.len() as u32).min(WAIT_FOR_VOLUME);
         match &mut self.earlier {
             // Links that flap would have it copy for ever.
@@ -178,6 +176,18 @@ impl Staged {
         self.quorum = self.last.reach_quorum().await?;
         self.last.free_memory(true);
         Ok(())
+    }
+
+    /// The earlier stripes of which a new copy would be safer, with their places.
+    async fn stranded_among(&self, saving: &Saving) -> Result<Vec<(usize, Stripe)>> {
+        let (client, fleet) = (&self.client, self.client.view()?.fleet);
+        let all = Vec::from_iter(saving.certified().await?.stripes.iter().map(|it| it.stripe));
+        let takes_copies =
+            |it: &StripeId| client.writes_to(it.volume) && !client.is_away(&fleet, it.volume);
+        let in_reach = Vec::from_iter(all.iter().map(|it| it.id).filter(takes_copies));
+        let weak = client.unsafe_among(&in_reach, Age::Fresh, Silent::HasNothing).await?;
+        let is_stranded = |it: &Stripe| weak.contains(&it.id) || !client.writes_to(it.id.volume);
+        Ok(all.into_iter().enumerate().filter(|(_, it)| is_stranded(it)).collect())
     }
 
     /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.

@@ -32,8 +32,18 @@ impl Coordinator {
         if !fleet.volumes_to_write(|it| has_failed(it) || is_suspect(&it)).is_empty() {
             return Ok(());
         }
-        let suspects = fleet.nodes().filter(|&(node, _)| is_suspect(&node) && !has_failed(node));
-        let probes = suspects.map(|(node, _)| {
+        // A gateway is slow to miss a node that it doesn't write to, which may have gone with these.
+        let domain = |node: NodeId| &fleet.member(node).profile.domain;
+        let nodes = || fleet.nodes().map(|(node, _)| node);
+        let struck = BTreeSet::from_iter(nodes().filter(|it| call.away.contains(it)).map(domain));
+        let written_to = BTreeSet::from_iter(fleet.usual_holders().into_iter().flatten());
+        let may_be_gone = |node: NodeId| {
+            !fleet.member(node).leaving
+                && (struck.contains(domain(node)) || !written_to.contains(&node))
+        };
+        let suspects =
+            nodes().filter(|&it| (is_suspect(&it) || may_be_gone(it)) && !has_failed(it));
+        let probes = suspects.map(|node| {
             let probe = timeout(PROBE_WITHIN, self.prober.fitness(&fleet, node));
             probe.map(move |answer| (node, answer.ok().flatten().filter(|it| it.has_joined)))
         });

@@ -134,8 +134,10 @@ impl DiskHealth {
         self.store.longest_read().max(self.store.longest_write()) >= STUCK_AFTER
     }
 
+    /// It may be stuck in a call that the store doesn't time, such as one for a file's length.
     pub fn has_stuck_write(&self) -> bool {
-        self.store.longest_write() >= GONE_ROUND_AFTER
+        let stood_still = self.writes.stalled_for().min(self.store.since_last_write());
+        self.store.longest_write().max(stood_still) >= GONE_ROUND_AFTER
     }
 
     /// Takes in how a write of slivers went.
