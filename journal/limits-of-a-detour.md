@@ -60,3 +60,4 @@ The sum is capped at the longest wait, and is kept in the coordinators' evidence
 
 A property test draws 4 to 12 racks of 3 to 6 nodes, with uneven capacities and fills, and up to seven outages of racks and nodes with four kinds of fault. A plain count says whether a lawful detour exists.
 One must open just then, gateway and coordinator must agree, and afterwards no domain is thicker, the fleet is no fuller, and no failure looks more like a general outage.
+With each fix taken out in turn it failed within 75 cases: no limit for a domain after 15, full disks not counted at once, the fill by every volume after 74, and outages by every volume after 1. With them all it passed 30,000.

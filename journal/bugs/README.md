@@ -49,11 +49,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-outside-13](r3-outside-13.md) | open | A copy in place that asks for encryption gets 400 | `scripts/repros r3-outside-13` | |
 | [r3-outside-17](r3-outside-17.md) | open | A publication on the ledger's database stops all uploads | `scripts/repros r3-outside-17` | |
 | [r3-operator-10](r3-operator-10.md) | fixed | A slow disk under the primary and etcd's leader stops uploads for 20 s | `scripts/repros r3-operator-10` | |
-| [keel-1](keel-1.md) | open | A slow upload gets 503 once a change has replaced the dead nodes | `scripts/repros keel-1` | |
 | [keel-2](keel-2.md) | open | `put` gives up, and never sends again the parts that are on too few shards | `scripts/repros keel-2` | |
 | [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
-| [keel-4](keel-4.md) | open | A detour is dealt to new nodes in the racks that are away | `scripts/repros keel-4` | |
-| [keel-5](keel-5.md) | open | An empty detour stops all repair, and fails `/readyz/reads` | `scripts/repros keel-5` | |
 | [steward-1](steward-1.md) | open | An edit just after the join secret changes is lost with the ledger's machine | `scripts/repros steward-1` | |
 | [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
 | [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
@@ -437,6 +434,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [keel-1](keel-1.md) | fixed | A slow upload gets 503 once a change has replaced the dead nodes | `scripts/repros keel-1` | |
+| [keel-4](keel-4.md) | fixed | A detour is dealt to new nodes in the racks that are away | `scripts/repros keel-4` | |
+| [keel-5](keel-5.md) | fixed | An empty detour stops all repair, and fails `/readyz/reads` | `scripts/repros keel-5` | |
 | [quota-1](quota-1.md) | fixed | A quota refuses a vendor's rerun of a saved put | `test_the_parts_of_a_put_need_only_the_room_that_it_will_add` | none |
 | [quota-2](quota-2.md) | fixed | A quota refuses a new cut that fits, and keeps its parts | `test_the_parts_of_a_put_need_only_the_room_that_it_will_add` | none |
 | [C6](C6.md) | fixed | A fleet with saturated processors collapsed | `a_flood_costs_little_throughput_no_read_and_nothing_afterwards` | a change on such processors may still be late |
