@@ -589,6 +589,10 @@ impl RowPage {
         message
     }
 
+    pub fn is_encrypted(&self) -> bool {
+        self.encryption.is_some()
+    }
+
     /// Each is a [`Row`]. The page is not at fault for a missing key, if it [is signed](RowPage::is_signed).
     pub fn plain_rows(&self, keys: &DataKeys) -> Result<Cow<'_, [Vec<u8>]>, MissingKey> {
         let Some(Encryption { key, .. }) = self.encryption else { return Ok(self.rows[..].into()) };
