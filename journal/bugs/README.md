@@ -51,7 +51,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-operator-10](r3-operator-10.md) | fixed | A slow disk under the primary and etcd's leader stops uploads for 20 s | `scripts/repros r3-operator-10` | |
 | [keel-2](keel-2.md) | open | `put` gives up, and never sends again the parts that are on too few shards | `scripts/repros keel-2` | |
 | [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
-| [steward-1](steward-1.md) | open | An edit just after the join secret changes is lost with the ledger's machine | `scripts/repros steward-1` | |
 | [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
 | [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
 | [r3-porter-1](r3-porter-1.md) | open | A vendor can't deliver a folder that has identical large files | `scripts/repros r3-porter-1` | |
@@ -84,6 +83,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-page-6](r3-page-6.md) | open, with no test | On the editors' page, Search below and the ZIP ignore the view | | |
 | [r3-page-7](r3-page-7.md), r3-page-8 | open, with no test | The editors' page has unclear refusals, a narrow breadcrumb and double downloads | | |
 | | | **Fixed: lost or denied data** | | |
+| [steward-1](steward-1.md) | fixed | An edit just after the join secret changed was lost with the ledger's machine | `scripts/repros steward-1` | none |
 | [crypt-3](crypt-3.md), crypt-4, crypt-7 | fixed | A recovery key that was printed opened nothing, and left no event | `a_command_for_the_keys_leaves_one_event_and_outlasts_the_ledger` | the commands must reach the nodes |
 | [key-files](key-files.md) | fixed | A node wrote over files of keys that it couldn't read, and drained its reserve | `files_that_make_no_sense_for_a_moment_lose_no_key_to_an_older_ring` | two small files stay |
 | [steward-2](steward-2.md) | fixed | A recovery key that was ended while in the secret's file opened the new data key | `an_ended_recovery_key_opens_no_later_key_for_being_in_a_coordinators_file` | none |

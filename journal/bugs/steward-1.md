@@ -1,6 +1,6 @@
 # steward-1: an edit just after the join secret changes is lost with the ledger's machine
 
-Lost. **Open.** An independent test found it.
+Lost. **Found by** an independent test.
 
 **How it shows.** In step 2 of changing the join secret, the coordinator restarts, and confirms a master. Within about a second its machine is lost, with the ledger and the new secret. No node fails.
 With the last backup, the old secret and a recovery key, the rebuild is refused: a node "has some that no known key has signed". Only `--abandon-edits` gets past that. The master then gets 404, and every token is dropped.
@@ -11,6 +11,10 @@ With the last backup, the old secret and a recovery key, the rebuild is refused:
 A node writes the key in its memo only at its next heartbeat after the rollback check has passed (node/src/follow.rs), and no edit waits for that. If the coordinator is lost first, the memos never get it.
 By reading, the steps for a lost join secret have the same window.
 
-**Fix, untried.** Trust a page that a known data key authenticates: nodes have no such key, and it was stored on them before its use. Or store the signing key on the nodes, as a data key is, before anything is signed with it.
+**Fix.** A rebuild believes the rows that a data key decrypts, whoever has signed their page. No node has such a key, or can wrap one for a secret, and it is on the nodes before its first use. The page's bounds still need the signature.
 
-**Test.** [The script](../../tests/regression/rebuild/an-edit-just-after-the-secret-changes-is-lost-with-the-ledgers-machine.py). CI leaves it out, since it is a race.
+Two other fixes were weighed. A node could add a page's key to its memo, but in a large fleet only 2f + 1 shards get the page, which is far under the third of the nodes that a rebuild asks for. A coordinator could sign with its older secret, but it has none after a secret is lost.
+
+**Left.** The lost secret's public key is not recovered, so a certificate from that second must be fetched again. Clusters that share a join secret would believe each other's rows, if a node's operator carried pages and wraps from one to the other.
+
+**Test.** [The script](../../tests/regression/rebuild/an-edit-just-after-the-secret-changes-is-lost-with-the-ledgers-machine.py), which CI runs. Its case is a race, so it may pass without having met the window. Without the fix it showed the bug in five runs of five.
