@@ -27,6 +27,9 @@ use crate::{
 /// Far more than a round takes, and little for an operator whose nodes are frozen.
 const SAVE_COMMAND_WITHIN: Duration = Duration::from_secs(5);
 
+/// After that it is left to the [background](crate::attesting).
+const ATTEST_REVOCATION_WITHIN: Duration = Duration::from_secs(2);
+
 /// A token that the ledger has lost is refused like one that was revoked.
 pub(crate) fn is_absence(refusal: &CatalogError) -> bool {
     refusal.is_absence() || *refusal == CatalogError::Revoked
@@ -138,6 +141,12 @@ impl Client {
             Some(FoundEdit { moment, .. }) if class == EditClass::Revokes => {
                 self.replicate_revocation(moment.commit_number).await?;
                 self.mark_replicator.attestations.lock().note_confirmation();
+                // It stands on any ledger. Once it is attested, so does nothing that a stale copy has
+                // let the token do.
+                let commit = Commit::numbered(moment.commit_number);
+                timeout(ATTEST_REVOCATION_WITHIN, self.confirm_commit_unforked(commit, true))
+                    .await
+                    .ok();
             }
             // Only their clocks could order the edits of two copies of the ledger.
             Some(FoundEdit { moment, unsaved }) => {

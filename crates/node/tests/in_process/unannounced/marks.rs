@@ -141,6 +141,10 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
         assert_kept(6).await;
         client.edit(DropHolds(older(), None)).await.unwrap();
         assert_attested().await;
+        let grant = GrantToken::new(TokenHash::of("leaked"), Grant::new("leaked", Role::Write));
+        client.command(grant).await.unwrap();
+        client.command(RevokeToken("leaked".into())).await.unwrap();
+        assert_attested().await;
     };
     go_back_on(&db, edit, async |_| (), async |_, ()| ()).await;
 }
