@@ -88,6 +88,7 @@ async fn a_stale_purge_takes_no_blob_that_is_in_its_grace() {
 async fn a_stale_copy_revokes_a_token_for_good_but_takes_no_right_from_a_group() {
     let db = Scratch::sqlite();
     let mut rig = start(&db).await;
+    let served = rig.ask(|txn| async move { Ok(txn.access().current_revisions()) }.boxed()).await;
     rig.edit(&[Allow("show", Some("cuts")), Revoke("ada")]).await;
     db.restore();
     rig.confirm(&[Put("a", 1)]).await;
@@ -96,7 +97,8 @@ async fn a_stale_copy_revokes_a_token_for_good_but_takes_no_right_from_a_group()
         let access = rig.ask(|txn| async move { Ok(txn.access().clone()) }.boxed()).await;
         assert!(access.check("secret").is_none());
         let revisions = access.current_revisions();
-        assert!(revisions.len() == 1 && !revisions.iter().any(|&it| access.has_revoked(it)));
+        assert!(revisions.len() == 1 && revisions.is_subset(&served));
+        assert!(!revisions.iter().any(|&it| access.has_revoked(it)));
         rig.replace_every_copy_of_the_record().await;
     }
 }
