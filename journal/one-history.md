@@ -61,7 +61,7 @@ And it does if the server was ever promoted and has attested in this run, provid
 - An upload takes no more calls. The first confirmation of a gateway in a run takes three more rounds, unless the background has been faster.
 - A busy gateway makes a check and up to three synced rounds every 5 s, and an idle one every ten minutes. That is two rows each time.
 - A rebuild keeps about 100 bytes more in memory for each row that it collects.
-- A row of holds has 9 bytes more, for its commit, and every row one for its tips.
+- Every row has a byte more, for its tips. A row of holds first named its commit too, but a blob then took 600 bytes of the record, where its test allows 580. The second attestation makes that needless.
 - `GET` of a certificate collects the marks. A retirement and a setting wait for an attestation. So does a revocation, for up to 2 s, though it is confirmed without one.
 - If there are dead rows, the nodes' records are listed twice. Much of what is collected is a digest of every row, and this was the way that could forget none.
 - While over f shards are down, a read or listing of something with an unconfirmed edit gets 503 ([history-1](bugs/r3-history-1.md)).

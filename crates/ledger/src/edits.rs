@@ -332,8 +332,12 @@ impl Txn {
     pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
+        let is_hold = |it: &Outcome| {
+            matches!(it, Outcome::Held { was_held: None, .. } | Outcome::Saved { .. })
+        };
+        let has_only_holds = !row.outcomes.is_empty() && row.outcomes.iter().all(is_hold);
         row.rebuilt = Some(self.fleet().history.last_rebuild());
-        row.commit_number = Some(self.changes());
+        row.commit_number = (!has_only_holds).then_some(self.changes());
         self.insert_events(&row);
         self.tail.iter_mut().for_each(|(_, rows)| rows.push((row.id, encode(&row))));
         if has_a_token(&row) {

@@ -141,7 +141,7 @@ pub struct Row {
     /// The commit number of the last rebuild before it. Earlier versions don't say.
     #[serde(default)]
     pub rebuilt: Option<CommitNumber>,
-    /// By this an attestation covers it. Earlier releases left it out of a row with only holds.
+    /// By this an attestation covers it. A row of only holds leaves it out, and is covered with the next.
     #[serde(default)]
     pub commit_number: Option<CommitNumber>,
     /// A rebuild made it that may have lacked the last edits, which no gap would show to the next.

@@ -59,7 +59,10 @@ async fn the_remains_of_a_stale_upload_never_replace_a_blobs_copy() {
         rig.edit(&[]).await;
         db.restore();
         rig.edit(&[Hold(1, "ada")]).await;
-        rig.edit(live).await;
+        // A row of holds names no commit, so it takes the attestation of an attestation.
+        for _ in 0..2 {
+            rig.edit(live).await;
+        }
         db.restore();
         assert!(rig.catch_up_or_scan().await);
         assert_eq!(rig.stripes_of(0).await, Some(STRIPES_A_BLOB), "{live:?}");
