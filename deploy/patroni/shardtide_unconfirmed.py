@@ -220,15 +220,19 @@ class UnconfirmedHa(GuardedHa):
         return "undid its rewind"
 
     def recover(self) -> Any:
-        if self.cluster.is_unlocked() and global_config.is_synchronous_mode_strict and (note := self._note()):
-            self._forget_timelines_after(note[0])
+        if self.cluster.is_unlocked() and global_config.is_synchronous_mode_strict:
+            self._forget_unconfirmed_timelines()
         return super().recover()
 
-    def _forget_timelines_after(self, timeline: int) -> None:
+    def _forget_unconfirmed_timelines(self) -> None:
         """PostgreSQL won't start for a timeline that it has only heard of, if it is beyond that one's fork."""
+        note, successors = self._note(), self._successors() or []
+        if not (note or successors) or self._beside_data("rewinding").exists():
+            return
         control = self.state_handler.controldata()
-        reached = [int(control.get(it, 0)) for it in ("Latest checkpoint's TimeLineID", "Min recovery ending loc's timeline")]
-        if max(reached) == timeline and not self._beside_data("rewinding").exists():
-            for file in Path(self.state_handler.wal_dir).glob("*.history"):
-                if int(file.stem, 16) > timeline:
-                    file.unlink()
+        reached = max(int(control.get(it, 0)) for it in ("Latest checkpoint's TimeLineID", "Min recovery ending loc's timeline"))
+        for file in Path(self.state_handler.wal_dir).glob("*.history"):
+            timeline = int(file.stem, 16)
+            # A successor may be lost before it has written its note.
+            if timeline > reached > 0 and (timeline in successors or (note and note[0] == reached)):
+                file.unlink()

@@ -17,6 +17,8 @@ Outage. **Found by** the trials of [lead-1](lead-1.md)'s fix.
 
 **Fix.** [`/sync` notes](../unconfirmed-primary.md) that the successor has confirmed nothing. While it does, the old primary keeps a copy of its folder before it is rewound, and goes back to that if nobody leads. If no rewind has begun, it forgets the successor's history file. The third server may lead too, if it has all the WAL up to the fork.
 
+The script later showed the first case again, in one run of three. That run's logs weren't kept, but by reading, the successor was lost between its promotion and its note. So a server now also forgets a timeline that [`/sync` lists](../two-sound-machines.md) as claimed, which is written before the promotion. On real servers whose note was taken out by hand, it led in the one run in which no rewind had begun.
+
 **Tests.** `test_a_rewind_is_undone_if_the_successor_is_lost` and the next two, in `ledger_repairs.py`, and `scripts/repros lead-1b`.
 
 **Cost.** If the third server is off, commits wait for that copy too. It is instant on a file system with reflinks.

@@ -476,6 +476,16 @@ class Repairs(Rig):
             self.leads_after(1)
             self.assertEqual(history.exists(), is_mixed)
 
+    def test_it_does_so_too_if_the_successor_was_lost_before_it_wrote_its_note(self):
+        for successors, stays in ([3], False), ([4], True), (None, True):
+            self.etcd["sync"] = {"leader": "standby", "sync_standby": "primary", "successors": successors}
+            self.start("primary")
+            history = Path(self.server.wal_dir, "00000003.history")
+            history.write_text("2\t0/500\tno recovery target specified\n")
+            self.server.is_running.return_value, self.server.controldata.return_value = None, {"Latest checkpoint's TimeLineID": "2"}
+            self.leads_after(1)
+            self.assertEqual(history.exists(), stays)
+
     def test_the_history_is_written_once_after_a_skipped_timeline(self):
         self.start("primary", role=Role.PRIMARY)
         del self.ha.update_cluster_history
