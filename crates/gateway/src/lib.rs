@@ -250,6 +250,8 @@ impl Gateway {
         routes
             .route("/openapi.json", get(async || api))
             .route("/sts", axum::routing::post(sign_on::sts::assume_role))
+            // AWS's SDK for JavaScript adds the slash.
+            .route("/sts/", axum::routing::post(sign_on::sts::assume_role))
             .merge(console::routes())
             .layer(middleware::from_fn(conditions::refuse_unsupported))
             .layer(middleware::map_response_with_state(self.clone(), charge_answer))

@@ -10,9 +10,9 @@ use std::{
 use axum::http::StatusCode;
 use futures::TryStreamExt;
 use openidconnect::{
-    AuthorizationCode, ClientId, CsrfToken, EndpointMaybeSet, EndpointNotSet, EndpointSet,
-    HttpRequest, HttpResponse, IdToken, IssuerUrl, Nonce, PkceCodeChallenge, PkceCodeVerifier,
-    RedirectUrl, RequestTokenError, Scope, TokenResponse,
+    AuthorizationCode, ClaimsVerificationError, ClientId, CsrfToken, EndpointMaybeSet,
+    EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IdToken, IssuerUrl, Nonce,
+    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope, TokenResponse,
     core::{
         CoreAuthenticationFlow, CoreClient, CoreGenderClaim, CoreJweContentEncryptionAlgorithm,
         CoreJwsSigningAlgorithm, CoreProviderMetadata,
@@ -181,9 +181,11 @@ impl Discovered {
         proof: &Proof,
         nonce: Option<&str>,
         now: SystemTime,
-    ) -> Result<Claims, openidconnect::ClaimsVerificationError> {
+    ) -> Result<Claims, ClaimsVerificationError> {
         let verifier = self.client.id_token_verifier().set_allowed_algs(self.algorithms.clone());
         let verifier = verifier.set_time_fn(move || now.into());
+        // Those are judged below, by `azp`.
+        let verifier = verifier.set_other_audience_verifier_fn(|_| true);
         // A proof from the future would outrank every later one.
         let verifier = verifier.set_issue_time_verifier_fn(move |issued| {
             let is_plausible = SystemTime::from(issued) <= now + MOST_SKEW;
@@ -199,6 +201,12 @@ impl Discovered {
         };
         let claims = proof.claims(&verifier, check_nonce)?;
         let all = serde_json::to_value(claims).unwrap_or_default();
+        let is_for_us = all["azp"] == *self.settings.client_id;
+        if claims.audiences().iter().any(|it| **it != self.settings.client_id) && !is_for_us {
+            let why = "it names other audiences too, and its `azp` is not this client";
+            return Err(ClaimsVerificationError::InvalidAudience(why.into()));
+        }
+        check_has_begun(&all["nbf"], now)?;
         let groups = match &all[&self.settings.groups_claim] {
             Value::Array(groups) => &groups[..],
             one => std::slice::from_ref(one),
@@ -211,6 +219,17 @@ impl Discovered {
             issued: claims.issue_time().into(),
         })
     }
+}
+
+/// The library doesn't look at `nbf` (RFC 7519, 4.1.5).
+fn check_has_begun(not_before: &Value, now: SystemTime) -> Result<(), ClaimsVerificationError> {
+    let latest = (now + MOST_SKEW).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let why = match not_before.as_f64() {
+        Some(seconds) if seconds > latest.as_secs_f64() => "it is not valid yet, by its `nbf`",
+        None if !not_before.is_null() => "its `nbf` is no number",
+        _ => return Ok(()),
+    };
+    Err(ClaimsVerificationError::Other(why.into()))
 }
 
 fn redirect(uri: &str) -> Result<RedirectUrl, Problem> {
@@ -279,10 +298,11 @@ impl Issuers {
         nonce: Option<&str>,
         now: SystemTime,
     ) -> Result<Claims, Problem> {
-        let proof: Proof = proof.trim().parse().map_err(|_| refusal("that is no ID token"))?;
+        let proof: Proof =
+            proof.trim().parse().map_err(|why| refusal(format!("that is no ID token: {why}")))?;
         let verified = match self.get(settings).await?.verify(&proof, nonce, now) {
             // The issuer may have a new key.
-            Err(openidconnect::ClaimsVerificationError::SignatureVerification(_)) => {
+            Err(ClaimsVerificationError::SignatureVerification(_)) => {
                 self.fetched(settings, true).await?.verify(&proof, nonce, now)
             }
             verified => verified,

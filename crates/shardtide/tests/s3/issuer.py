@@ -1,5 +1,6 @@
 """A real issuer of OpenID Connect on this machine's loopback: Glewlwyd, as `scripts/install-test-tools` unpacks it."""
 
+import base64
 import http.client
 import json
 import os
@@ -73,6 +74,7 @@ class Issuer:
     def plugin(self):
         """With a new key."""
         key = subprocess.check_output(["openssl", "genrsa", "2048"], text=True, stderr=subprocess.DEVNULL)
+        Path(self.folder.name, "signing.key").write_text(key)
         public = subprocess.check_output(["openssl", "pkey", "-pubout"], input=key, text=True)
         claims = [("groups", "groups"), ("preferred_username", "name")]
         parameters = {
@@ -162,6 +164,17 @@ class Issuer:
         (code,) = parse_qs(urlsplit(self.authorize(user, f"{self.url}/auth?{query}")).query)["code"]
         trade = asked | {"grant_type": "authorization_code", "code": code, "code_verifier": "dBjftJeZ4CVP-mB92K27uhbUJU1p1r_wW1gFWFOEjXk"}
         return json.loads(self.ok("POST", "/api/oidc/token", urlencode(trade)).body)["id_token"]
+
+    def with_claims(self, id_token, **claims):
+        """Signs it again with these claims, as another make of issuer would give them."""
+
+        def encoded(data):
+            return base64.urlsafe_b64encode(data).decode().rstrip("=")
+
+        head, body, _ = id_token.split(".")
+        signed = f"{head}.{encoded(json.dumps(json.loads(base64.urlsafe_b64decode(body + '==')) | claims).encode())}"
+        sign = ["openssl", "dgst", "-sha256", "-sign", f"{self.folder.name}/signing.key"]
+        return f"{signed}.{encoded(subprocess.check_output(sign, input=signed.encode()))}"
 
 
 if __name__ == "__main__":

@@ -122,6 +122,10 @@ class Reads(Case):
         shardtide("token", "edit", bo.name, "--from-anywhere")
         soon(lambda: status_from("127.0.0.2", self.by_id, bo.token) == 200)
 
+    def test_a_trusted_proxy_that_names_nobody_is_in_no_network(self):
+        bo = Holder("read", flags=["--from=127.0.0.0/24"])
+        self.assertEqual([status_from(it, self.by_id, bo.token) for it in ["127.0.0.2", "127.0.0.9"]], [200, 403])
+
     def test_an_upload_ends_with_its_network_or_its_link(self):
         link = urlsplit(self.ada.s3.generate_presigned_url("put_object", self.at("a/new")))
         by_token = urlsplit(f"{CLUSTER['gateways'][0]}/v1/blobs")

@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 import time
 import unittest
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 from urllib.request import urlopen
 
 import boto3
@@ -175,6 +175,24 @@ class SignOn(Case):
             pending = begun["pending"] | ({field: "a" * 43} if field else {})
             status, _ = api(None, "POST /v1/sign-on", {"code": {"code": code, "pending": pending}})
             self.assertEqual(status, 401 if field else 200)
+
+    def test_other_issuers_claims_are_taken_once_the_proof_is_valid_and_for_this_client(self):
+        proof, now, both = ISSUER.id_token(self.user, BACK), int(time.time()), ["project", "shardtide"]
+        for claims, expected in [
+            ({"nbf": now + 60}, 200),
+            ({"nbf": now + 3000}, 401),
+            ({"nbf": "soon"}, 401),
+            ({"updated_at": "2024-05-01T12:00:00.000Z", "email_verified": "true"}, 200),
+            ({"aud": both, "azp": "shardtide"}, 200),
+            ({"aud": both, "azp": "project"}, 401),
+            ({"aud": both, "azp": None}, 401),
+            ({"aud": ["project"], "azp": "shardtide"}, 401),
+        ]:
+            self.assertEqual(trade(ISSUER.with_claims(proof, **claims))[0], expected, claims)
+
+    def test_sts_is_served_with_a_trailing_slash_too(self):
+        form = urlencode({"Action": "AssumeRoleWithWebIdentity", "WebIdentityToken": ISSUER.id_token(self.user, BACK)})
+        self.assertIn(b"<AccessKeyId>", urlopen(f"{CLUSTER['gateways'][0]}/sts/", form.encode()).read())
 
     def test_nobody_gets_what_is_a_tokens_by_choosing_its_name(self):
         live, gone = Holder("write"), Holder("write")
