@@ -45,7 +45,12 @@ impl Coordinator {
     ) -> Reply<E::Outcome> {
         let (guard, command) = (Guard::of(&call), call.1);
         let obeyed = self.ledger.transact(guard.prefetches(), move |txn| {
-            guard.apply_once(txn, move |txn| decide(txn, command)).boxed()
+            guard
+                .apply_once(txn, move |txn| {
+                    forget_expired_if_full(txn);
+                    decide(txn, command)
+                })
+                .boxed()
         });
         Ok(answer(obeyed.await)?)
     }
@@ -60,6 +65,14 @@ impl Coordinator {
             Ok(())
         });
         Ok(noted.await?)
+    }
+}
+
+/// Tokens that have expired must not keep the list full.
+fn forget_expired_if_full(txn: &mut Txn) {
+    if txn.access().check_room().is_err() {
+        let now = txn.date().min(host::now());
+        txn.access_mut().forget_expired(now.into());
     }
 }
 
@@ -81,7 +94,8 @@ async fn mirror_access(txn: &mut Txn, MirrorAccess { entries }: MirrorAccess) ->
     if entries.len() > MirrorAccess::MOST {
         return Err(RpcError::invalid("those are too many tokens for one transaction").into());
     }
-    txn.access().check_room()?;
+    let revokes = entries.iter().any(|it| matches!(it, Mirrored::Revoked { .. }));
+    txn.access().check_room_for(revokes)?;
     for entry in entries {
         // As with a token that is made here, nobody gets what an earlier one has left under its name.
         if let Mirrored::Token { token, grant, .. } = &entry

@@ -17,6 +17,9 @@ use crate::{
 /// is room for 100,000 with names of 40 bytes, or 200,000 that have been revoked.
 const MOST_BYTES: usize = 8_000_000;
 
+/// More room, which only edits that take a right away may use. It holds 100,000 revocations.
+const RESERVE: usize = 4_000_000;
+
 /// What one takes there, besides its name and its scopes.
 const EACH: usize = 40;
 
@@ -220,11 +223,20 @@ impl Access {
     }
 
     pub fn check_room(&self) -> Result<(), RpcError> {
+        self.check_room_within(MOST_BYTES)
+    }
+
+    /// For an edit that may take a right away, which a full list must not prevent.
+    pub fn check_room_for(&self, takes_away: bool) -> Result<(), RpcError> {
+        self.check_room_within(if takes_away { MOST_BYTES + RESERVE } else { MOST_BYTES })
+    }
+
+    fn check_room_within(&self, most_bytes: usize) -> Result<(), RpcError> {
         let groups = self.groups.iter().map(|(name, it)| name.len() + it.stored_len());
         let quotas = self.quotas.keys().map(|it| it.name.len());
         let bytes =
             self.grants().map(Grant::stored_len).chain(groups).chain(quotas).map(|it| it + EACH);
-        match bytes.sum::<usize>() + EACH * self.revoked.len() > MOST_BYTES {
+        match bytes.sum::<usize>() + EACH * self.revoked.len() > most_bytes {
             true => Err(RpcError::invalid("the cluster has had as many tokens as it can list")),
             false => Ok(()),
         }

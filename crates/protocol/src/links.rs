@@ -24,7 +24,7 @@ pub struct RevokeLink {
 }
 
 /// How a request with a link, or a form, has come.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkUse {
     pub link: LinkId,
     /// It is from its maker's own browser. The editors' page can download and play in no other way.
@@ -33,7 +33,7 @@ pub struct LinkUse {
 
 impl Access {
     pub fn revoke_link(&mut self, link: LinkId) -> Result<(), crate::RpcError> {
-        self.check_room()?;
+        self.check_room_for(true)?;
         self.replay_revocation(link.as_token());
         Ok(())
     }

@@ -246,7 +246,8 @@ impl Access {
         mut new: Grant,
         last: EventCursor,
     ) -> Result<(), RpcError> {
-        self.check_room()?;
+        let takes_away = takes_anything_away(old, &new);
+        self.check_room_for(takes_away)?;
         let revision = revision_of(token, old);
         let is_void = self.has_revoked(revision);
         if new.is_limited_in_reach() {
@@ -257,7 +258,7 @@ impl Access {
         } else {
             (new.made_after, new.widened_after) = (None, None);
         }
-        if is_void || takes_anything_away(old, &new) {
+        if is_void || takes_away {
             self.revoked.insert(revision);
             new.revision = Some(new_revision());
         }
@@ -275,18 +276,21 @@ impl Access {
         if permits.iter().any(|it| it.scope.is_some() && !it.role.takes_scopes()) {
             return Err(RpcError::invalid(crate::role::TAKES_NO_SCOPE));
         }
-        self.check_room()?;
         let member =
             |permits: &[Permit]| Grant { permits: permits.into(), ..Grant::new("", Role::None) };
+        let old = self.groups.get(name).filter(|it| !self.revoked.contains(&it.revision));
+        let takes_away =
+            old.is_some_and(|it| !member(permits).reaches_all_of(&member(&it.permits)));
+        self.check_room_for(takes_away)?;
         let mut new =
             Group { permits: permits.clone(), revision: new_revision(), widened_after: last };
-        if let Some(old) = self.groups.get(name).filter(|it| !self.revoked.contains(&it.revision)) {
+        if let Some(old) = old {
             if member(&old.permits).reaches_all_of(&member(permits)) {
                 new.widened_after = old.widened_after;
             }
-            match member(permits).reaches_all_of(&member(&old.permits)) {
-                true => new.revision = old.revision,
-                false => _ = self.revoked.insert(old.revision),
+            match takes_away {
+                true => _ = self.revoked.insert(old.revision),
+                false => new.revision = old.revision,
             }
         }
         self.groups.insert(name.clone(), new);

@@ -160,3 +160,39 @@ fn a_slip_changes_nothing() {
     }
     assert_eq!(access, before);
 }
+
+fn revoke_many(access: &mut Access, which: std::ops::Range<u32>) {
+    access.revoked.extend(which.map(|nth| TokenHash::of(&nth.to_string())));
+}
+
+#[test]
+fn a_full_list_takes_every_edit_that_takes_a_right_away_and_no_other() {
+    let mut full = studio();
+    revoke_many(&mut full, 0..200_001);
+    assert!(edit(&mut full, joining("two")).is_err());
+    let wider = Some(vec!["write:*".parse().unwrap()]);
+    assert!(full.set_group(&SetGroup { name: "one".into(), permits: wider }, LAST).is_err());
+
+    group(&mut full, "one", &["read:one"]);
+    assert_eq!(writable(&full), [""; 0]);
+    let networks = Some(vec!["10.0.0.0/8".parse().unwrap()]);
+    for change in [
+        TokenChange { networks, ..Default::default() },
+        TokenChange { no_links: Some(true), ..Default::default() },
+        TokenChange { expires_in_seconds: Some(60), ..Default::default() },
+        leaving("one"),
+    ] {
+        edit(&mut full, change).unwrap();
+    }
+    let link = crate::LinkId::of("signature");
+    full.revoke_link(link).unwrap();
+    assert!(full.has_revoked(link.as_token()));
+}
+
+#[test]
+fn the_reserve_leaves_a_quarter_of_a_frame_for_the_rest_of_the_view() {
+    let mut access = studio();
+    revoke_many(&mut access, 0..300_000);
+    assert!(access.revoke_link(crate::LinkId::of("signature")).is_err());
+    assert!(crate::encoding::encode(&access).len() < 12 << 20);
+}
