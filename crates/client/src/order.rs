@@ -359,11 +359,17 @@ fn requested<E>(key: IdempotencyKey, edit: E, order: Order) -> Idempotent<E> {
     Idempotent(key, edit, Some(Requester { order: Some(order), ..requester() }))
 }
 
-/// The current request, and its token.
+/// The current request, with its token and its other credentials.
 pub fn requester() -> Requester {
     let context = RequestContext::current();
     let token = context.as_ref().and_then(RequestContext::token);
-    Requester { token, order: None, request: context.as_ref().map(RequestContext::source) }
+    let credentials = context.as_ref().map(RequestContext::credentials).unwrap_or_default();
+    Requester {
+        token,
+        order: None,
+        request: context.as_ref().map(RequestContext::source),
+        credentials,
+    }
 }
 
 #[cfg(test)]

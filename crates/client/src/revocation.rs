@@ -221,13 +221,7 @@ impl Client {
     fn check_way_in(&self, grant: &Grant, request: &RequestContext) -> Result<()> {
         let access = self.view()?.access;
         let is_revoked = |it| access.has_revoked(it) || self.lost_revocations.read().contains(&it);
-        let why = match request.link() {
-            Some(used) if is_revoked(used.link.as_token()) => CatalogError::LinkRevoked,
-            Some(used) if grant.no_links && !used.is_own => CatalogError::NoLinks,
-            _ if !grant.works_from(request.source().address) => CatalogError::WrongNetwork,
-            _ => return Ok(()),
-        };
-        Err(why.into())
+        Ok(request.credentials().check(grant, request.source().address, is_revoked)?)
     }
 
     /// Nodes tell only that a revision has been revoked. What has taken its place may be nearly as much,
@@ -306,7 +300,9 @@ impl Client {
     pub fn is_revoked(&self, token: TokenHash) -> bool {
         let is_unknown = lacks(&self.view.borrow(), token);
         let request = RequestContext::current().zip(self.view().ok());
-        let has_ended = request.is_some_and(|(it, view)| it.has_lost_its_session(&view.access));
+        let has_ended = request.is_some_and(|(request, view)| {
+            request.credentials().has_lost_session(|it| view.access.has_revoked(it))
+        });
         is_unknown || has_ended || self.time_left_of(token) == Some(Duration::ZERO)
     }
 
@@ -352,9 +348,10 @@ fn time_until(end: Date, now: std::time::SystemTime) -> Duration {
 }
 
 fn allows(access: &Access, token: TokenHash, request: &RequestContext) -> bool {
-    access.grant_of(token).is_some_and(|it| request.is_allowed_by(&it))
-        && !request.has_lost_its_session(access)
-        && request.link().is_none_or(|it| !access.has_revoked(it.link.as_token()))
+    let Some(grant) = access.grant_of(token) else { return false };
+    let (credentials, address) = (request.credentials(), request.source().address);
+    request.is_allowed_by(&grant)
+        && credentials.check(&grant, address, |it| access.has_revoked(it)).is_ok()
 }
 
 fn lacks(view: &Option<View>, token: TokenHash) -> bool {

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
-    Grant, IdempotencyKey, RpcError, TokenHash,
+    Grant, IdempotencyKey, RpcError,
     catalog::{
         Answer, CallId, CatalogError, Edit, GetStamp, Idempotent, Note, Placement, Requester, Stamp,
     },
@@ -44,14 +44,6 @@ pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
     match outcome {
         Err(Error::Denied(catalog_error)) => Ok(Err(catalog_error)),
         other => other.map(Ok),
-    }
-}
-
-/// A gateway may have checked it long ago, or in an old view.
-pub fn check_token(txn: &Txn, token: Option<TokenHash>) -> Answer<()> {
-    match token {
-        Some(token) if !txn.access().has(token) => Err(CatalogError::Revoked),
-        _ => Ok(()),
     }
 }
 
@@ -139,7 +131,7 @@ impl Guard {
     }
 
     /// Runs the decision, unless the edit or an earlier try of its call has been applied, a later
-    /// edit has overtaken it, or the token that asks has been revoked.
+    /// edit has overtaken it, or its requester has lost a right that it rests on.
     pub async fn apply_once<T: Serialize + DeserializeOwned + Send + 'static>(
         self,
         txn: &mut Txn,
@@ -167,8 +159,8 @@ impl Guard {
         if txn.may_have_forgotten(self.key) {
             return Err(RpcError::unavailable(protocol::TOO_OLD_TO_APPLY).into());
         }
-        check_token(txn, self.requester.token)?;
-        let grant = self.requester.token.and_then(|token| txn.access().grant_of(token));
+        let waited = txn.now().saturating_sub(self.key.issued());
+        let grant = txn.check_requester(self.requester, waited)?;
         if !grant.as_ref().is_none_or(&self.is_permitted) {
             return Err(CatalogError::Forbidden.into());
         }

@@ -19,7 +19,7 @@ use wire::Routes;
 use crate::{
     Coordinator,
     catalog::Reply,
-    idempotency::{Guard, answer, check_token},
+    idempotency::{Guard, answer},
     liveness::Liveness,
     planning::{Snapshot, switch},
 };
@@ -66,6 +66,7 @@ impl Coordinator {
         call: Advance,
         by: Requester,
     ) -> Result<Epoch, RpcError> {
+        let came = tokio::time::Instant::now();
         loop {
             // This detects a new instance, if there is one, so that the rollback check below is for
             // it.
@@ -87,9 +88,9 @@ impl Coordinator {
             let advanced = self.ledger.transact(liveness.prefetches(), move |txn| {
                 Box::pin(async move {
                     // The wait above, and the plan, may have outlasted the token.
-                    check_token(txn, by.token).map_err(RpcError::invalid)?;
+                    let grant =
+                        txn.check_requester(by, came.elapsed()).map_err(RpcError::invalid)?;
                     let right = if call.trust_ledger { Right::Administer } else { Right::Operate };
-                    let grant = by.token.and_then(|it| txn.access().grant_of(it));
                     if grant.is_some_and(|it| !it.may(right)) {
                         return Err(RpcError::invalid(CatalogError::Forbidden).into());
                     }

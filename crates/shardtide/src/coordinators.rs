@@ -35,7 +35,7 @@ impl Coordinators {
     /// A command that is held up on its way must undo no later one.
     async fn begin<E: Edit>(&self, command: E, timeout: Duration) -> Result<Idempotent<E>> {
         let Stamp { key, .. } = self.ask(&GetStamp { is_exact: true }, timeout).await?;
-        let requester = Requester { request: None, token: None, order: Some(Order::since(key)) };
+        let requester = Requester { order: Some(Order::since(key)), ..Requester::default() };
         Ok(Idempotent(key, command, Some(requester)))
     }
 

@@ -12,9 +12,10 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    Access, Cause, ContentId, Grant, IdempotencyKey, LinkId, Reach, RequestId, Revision, Right,
-    TokenHash, VersionId,
+    Cause, ContentId, Grant, IdempotencyKey, LinkId, Reach, RequestId, Revision, Right, TokenHash,
+    VersionId,
     catalog::{Attempt, Name, Signed},
+    credentials::Credentials,
     events::RequestSource,
     fixity::Date,
     links::LinkUse,
@@ -209,9 +210,9 @@ impl RequestContext {
         self.session.get_or_init(|| (end, grounds));
     }
 
-    /// Its person may have another by now, or have been let in again.
-    pub fn has_lost_its_session(&self, access: &Access) -> bool {
-        self.session.get().is_some_and(|it| it.1.into_iter().any(|it| access.has_revoked(it)))
+    pub fn credentials(&self) -> Credentials {
+        let (session_end, session_grounds) = self.session.get().copied().unzip();
+        Credentials { link: self.link(), session_end, session_grounds }
     }
 
     /// Whether the grant has this right there. If so, the current request goes on only for as long as it does.
@@ -226,8 +227,6 @@ impl RequestContext {
     /// Whether a later grant of its token has all that it has needed.
     pub fn is_allowed_by(&self, grant: &Grant) -> bool {
         self.needs.lock().iter().all(|(right, reach)| grant.reaches(*right, reach))
-            && grant.works_from(self.source.address)
-            && self.link().is_none_or(|it| it.is_own || !grant.no_links)
     }
 
     /// If it is signed as a link or a form is.

@@ -108,7 +108,7 @@ impl Key<'_> {
             worked_for,
             ..Order::since(key)
         };
-        let requester = Requester { request: None, token: None, order: Some(order) };
+        let requester = Requester { order: Some(order), ..Requester::default() };
         self.0.ask(&Idempotent(key, edit, Some(requester))).await
     }
 

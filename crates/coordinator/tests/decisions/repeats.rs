@@ -90,7 +90,7 @@ async fn begin<E: Edit>(desk: &Desk, edit: E) -> Idempotent<E> {
     Idempotent(
         key,
         edit,
-        Some(Requester { request: None, token: None, order: Some(Order::since(key)) }),
+        Some(Requester { order: Some(Order::since(key)), ..Requester::default() }),
     )
 }
 
@@ -129,7 +129,7 @@ async fn no_leeway_passes(
 ) {
     let [a, b] = cluster(db, NEVER).await;
     let with = |Idempotent(key, edit, _), order| {
-        Idempotent(key, edit, Some(Requester { request: None, token: None, order: Some(order) }))
+        Idempotent(key, edit, Some(Requester { order: Some(order), ..Requester::default() }))
     };
     let set = async || begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(1)) }).await;
     let (held_up, after_stall) = (set().await, set().await);
@@ -205,9 +205,8 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
         .await;
         let attempt = Some(Attempt { call: [1; 32], number, request: number.into() });
         add.2 = Some(Requester {
-            request: None,
-            token: None,
             order: Some(Order { attempt, ..Order::since(add.0) }),
+            ..Requester::default()
         });
         a.ask(&add).await.unwrap();
         let (_, parts) = a.ask(&GetMultipart { id, after: 0, limit: 1 }).await.unwrap();
@@ -225,7 +224,7 @@ async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scr
     for (bytes, signed, is_refused) in [(1, at(0), false), (2, None, false), (1, at(10), true)] {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
+        edit.2 = Some(Requester { order, ..Requester::default() });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
     }
 }
@@ -241,7 +240,7 @@ async fn a_step_of_the_date_makes_no_try_late_while_the_ledgers_clock_has_run(db
         let order = Some(Order { signed, steady_since: Some(none), ..Order::since(edit.0) });
         // Both came at once, however slow this test is.
         edit.0 = key.reissue(key.issued());
-        edit.2 = Some(Requester { request: None, token: None, order });
+        edit.2 = Some(Requester { order, ..Requester::default() });
         a.ask(&edit).await.unwrap();
     }
 }
@@ -258,7 +257,7 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
     for (nth, (bytes, signed, token)) in tries.into_iter().chain([tries[0]]).enumerate() {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token, order });
+        edit.2 = Some(Requester { token, order, ..Requester::default() });
         assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
     }
 }
@@ -273,7 +272,7 @@ async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
     {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
+        edit.2 = Some(Requester { order, ..Requester::default() });
         if nth == 2 {
             edit.0 = key;
             db.execute("UPDATE head SET clock_ms = clock_ms + 10000");
@@ -294,7 +293,7 @@ async fn a_call_that_only_the_cluster_has_delayed_gets_a_version_of_its_own(db: 
         let delete = DeleteObjects::of("reels".into(), vec![("cut".into(), Expect::Anything)]);
         let mut edit = begin(&a, delete).await;
         let order = Some(Order { signed, worked_for: seconds(worked_for), ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
+        edit.2 = Some(Requester { order, ..Requester::default() });
         markers.push(a.ask(&edit).await.map(|it| it[0].unwrap().marker.unwrap()));
     }
     assert_ne!(markers[0].unwrap(), markers[1].unwrap());
@@ -308,7 +307,7 @@ async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clo
     for (bytes, signed, is_refused) in [(1, old, false), (2, None, false), (1, old, true)] {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
+        edit.2 = Some(Requester { order, ..Requester::default() });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
     }
 }
@@ -411,11 +410,8 @@ async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
     for (seconds, is_refused) in [(0, true), (3700, false)] {
         let Stamp { key, .. } = a.ask(&GetStamp { is_exact: true }).await;
         let order = Some(Order { worked_for: std::time::Duration::from_secs(seconds), ..since });
-        let edit = Idempotent(
-            key,
-            completion.clone(),
-            Some(Requester { request: None, token: None, order }),
-        );
+        let edit =
+            Idempotent(key, completion.clone(), Some(Requester { order, ..Requester::default() }));
         let answer = a.call(&edit).await;
         assert_eq!(matches!(answer, Ok(Err(CatalogError::Overtaken))), is_refused, "{answer:?}");
     }
@@ -437,7 +433,7 @@ async fn refusal(desk: &Desk, age: u64) -> Option<CatalogError> {
     let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
     let mut edit = begin(desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
     let order = Some(Order { signed, ..Order::since(edit.0) });
-    edit.2 = Some(Requester { request: None, token: None, order });
+    edit.2 = Some(Requester { order, ..Requester::default() });
     desk.ask(&edit).await.err()
 }
 
@@ -492,7 +488,7 @@ mod known_bugs {
             let Idempotent(now, edit, _) =
                 begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
             let order = Some(Order { signed: Some(signed), ..Order::since(now) });
-            let edit = Idempotent(key, edit, Some(Requester { request: None, token: None, order }));
+            let edit = Idempotent(key, edit, Some(Requester { order, ..Requester::default() }));
             is_made = a.ask(&edit).await.is_ok();
         }
         is_made

@@ -148,7 +148,7 @@ impl<E: Edit> Idempotent<E> {
     /// For tests too.
     pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
         let key = IdempotencyKey::issue(Duration::ZERO, &History::default());
-        Idempotent(key, edit, Some(Requester { request: None, token, order: None }))
+        Idempotent(key, edit, Some(Requester { token, ..Requester::default() }))
     }
 }
 

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::*;
 use crate::{
     CommitNumber, ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash, VersionId,
-    events::RequestSource,
+    credentials::Credentials, events::RequestSource,
 };
 
 /// Asks for a [`Stamp`].
@@ -120,8 +120,11 @@ pub struct Requester {
     /// It must still stand when the edit is applied.
     pub token: Option<TokenHash>,
     pub order: Option<Order>,
-    /// For the record of events.
+    /// For the record of events, and for the token's networks.
     pub request: Option<RequestSource>,
+    /// They must still stand too. An older program drops them, and then only the gateway checks them.
+    #[serde(default)]
+    pub credentials: Credentials,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
