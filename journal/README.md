@@ -189,6 +189,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [plain-blobs](plain-blobs.md): counting and rewriting what was stored before that, and which disks to erase.
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.
 - [rights](rights.md): groups and edits of tokens, and how taking a right away travels as a revocation.
+- [credentials-in-the-ledger](credentials-in-the-ledger.md): the link, the network, the session and the expiry are checked in each edit's transaction.
 - [sign-on](sign-on.md): people from an issuer of OpenID Connect, and sessions that are stored nowhere.
 - [usage](usage.md): counting rows as they change, and what a quota limits.
 - [record-of-reads](record-of-reads.md): who fetched what, in batches that gateways keep and send again.

@@ -14,10 +14,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [rights-4](rights-4.md) | open | A member's nameless blobs pass the quotas of all its groups | `scripts/repros rights-4` | |
-| [rights-5](rights-5.md) | open | A revoked link still overwrites or deletes a master | `scripts/repros rights-5` | |
 | [rights-6](rights-6.md) | open | An editor who is moved keeps an old group, and lacks the new one | `scripts/repros rights-6` | |
 | [rights-7](rights-7.md) | open | `events` says that an editor has used the join secret | `scripts/repros rights-7` | |
-| [rights-8](rights-8.md) | open | Behind a load balancer, a token with `--from` works from any network | `scripts/repros rights-8` | |
 | [rights-9](rights-9.md) | open | A moved editor takes his old project's master back | `scripts/repros rights-9` | |
 | [rights-10](rights-10.md) | open | Once his group has gained any right, an editor can't bring back the bucket that he deleted | `scripts/repros rights-10` | |
 | [rights-2](rights-2.md) | open | `reads` of a key shows no download, if the key was edited soon after | `scripts/repros rights-2` | |
@@ -29,10 +27,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [crypt-1](crypt-1.md) | open | A file that is put again with `shardtide put` stays plain | `scripts/repros crypt-1` | |
 | [crypt-2](crypt-2.md) | open | A gateway that has missed `upgrade --finish` stores later uploads in plain | `scripts/repros crypt-2` | |
 | [crypt-6](crypt-6.md) | open | After a scan, `nodes --readable` leaves out new disks that have plain bytes | `scripts/repros crypt-6` | |
-| [limits-7](limits-7.md) | open | Once the list of tokens has been full, no right can be taken away | `scripts/repros limits-7` | |
-| [r3-outside-9](r3-outside-9.md) | open | An ID token is taken before it is valid | `scripts/repros r3-outside-9` | |
-| [r3-outside-7](r3-outside-7.md), r3-outside-8 | open | Some issuers can sign nobody in | `scripts/repros r3-outside-7` | |
-| [r3-outside-6](r3-outside-6.md) | open | AWS's SDK for JavaScript can't trade an ID token | `scripts/repros r3-outside-6` | |
 | [r3-restore-2](r3-restore-2.md) | open | After a rebuild, a token with a scope can't restore the blob that it has dropped | `scripts/repros r3-restore-2` | |
 | [limits-1](limits-1.md), r3-clients-17 | open | One token's ZIPs keep every other token's out | `scripts/repros limits-1` | |
 | [limits-2](limits-2.md) | open | ZIPs of a large folder take a gateway far past its `--memory` | `scripts/repros limits-2` | |
@@ -126,6 +120,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-restore-4](r3-restore-4.md) | fixed | a ledger that was lost again just after a catch-up needed a scan | `a_ledger_that_is_lost_just_after_a_catch_up_can_catch_up_again` | |
 | [outside-5](outside-5.md), outside-16 | fixed | A lifecycle rule that had lost its filter emptied the bucket | `test_a_rule_that_has_lost_a_part_is_refused_or_removes_no_more` | a rule needs a filter, as in S3 |
 | [suspect-10](suspect-10.md) | fixed | A rule that an earlier release had misread went on removing versions | `a_rule_is_doubted_if_a_lost_filter_or_a_cut_number_would_remove_more` | the upgrade disables most rules once |
+| [rights-5](rights-5.md) | fixed | A revoked link still overwrote or deleted a master | `the_ledger_refuses_just_the_edits_whose_credentials_have_ended` | an upload that waits past its token's expiry is refused |
+| [rights-8](rights-8.md) | fixed | Behind a load balancer, a token with `--from` worked from any network | `test_a_trusted_proxy_that_names_nobody_is_in_no_network` | such a request has no address on record |
+| [limits-7](limits-7.md) | fixed | Once the list of tokens had been full, no right could be taken away | `a_full_list_takes_every_edit_that_takes_a_right_away_and_no_other` | a view may be 4 MB larger |
+| [r3-outside-9](r3-outside-9.md) | fixed | An ID token was taken before it was valid | `test_other_issuers_claims_are_taken_once_the_proof_is_valid_and_for_this_client` | |
+| [r3-outside-7](r3-outside-7.md), r3-outside-8 | fixed | Some issuers could sign nobody in | `test_other_issuers_claims_are_taken_once_the_proof_is_valid_and_for_this_client` | |
+| [r3-outside-6](r3-outside-6.md) | fixed | AWS's SDK for JavaScript couldn't trade an ID token | `test_sts_is_served_with_a_trailing_slash_too` | |
 | [r3-page-1](r3-page-1.md) | fixed | The editors' page overwrote a file unasked, after its uploader had gained rights | `a_token_that_gains_the_right_to_overwrite_replaces_nothing_unasked` | an uploader who can't read is told that a delivered file is already there |
 | [stale-removal](stale-removal.md) | fixed | A start that could read neither its index nor a record deleted a file that it needed | `a_file_outlasts_a_removal_that_is_older_than_it` | some space comes back later after a lost index |
 | [editor-10](editor-10.md) | fixed | An old `rclone crypt` took a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | it gets 503 for an empty folder beside a lost object |
