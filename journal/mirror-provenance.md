@@ -1,6 +1,6 @@
 # A mirror records where its edits came from
 
-**The problem.** Three rounds of independent tests each found the mirror undoing work, and the last found eight ways in an hour ([clients-1](bugs/clients-1.md), [2](bugs/clients-2.md), [4](bugs/clients-4.md), [5](bugs/clients-5.md), [9](bugs/clients-9.md), [10](bugs/clients-10.md), [13](bugs/clients-13.md), [18](bugs/r3-clients-18.md)).
+**The problem.** Three rounds of independent tests each found the mirror undoing work, and the last found eight ways in an hour ([r3-clients-1](bugs/r3-clients-1.md), [2](bugs/r3-clients-2.md), [4](bugs/r3-clients-4.md), [5](bugs/r3-clients-5.md), [9](bugs/r3-clients-9.md), [10](bugs/r3-clients-10.md), [13](bugs/r3-clients-13.md), [18](bugs/r3-clients-18.md)).
 [Its checks](mirror-conflicts.md) inferred who had written a version from tokens' names, equal bytes and two sites' clocks. Its own writes then passed for editors' work, and the reverse.
 
 **The rule.** An edit at the copy gives way only to a site that has had it.
