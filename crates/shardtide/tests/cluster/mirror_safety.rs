@@ -80,29 +80,32 @@ macro_rules! random_histories {
     };
 }
 
-/// The second site's clocks are off by so much.
-fn edit_both_sites(kind: &str, skew: &str) {
+/// One site's clocks may be ten minutes behind the other's. Neither's are ahead of the editors', whose
+/// requests would pass for delayed ones.
+fn edit_both_sites(kind: &str, slow_site: Option<usize>) {
     let (from, to) = Cluster::two(GRID, GRID);
-    to.kill(&to.names());
-    let mut start = to.command("local up --dir cluster --detach");
-    start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", skew);
-    Ran::of(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1")).ok();
+    if let Some(slow) = slow_site.map(|it| [&from, &to][it]) {
+        slow.kill(&slow.names());
+        let mut start = slow.command("local up --dir cluster --detach");
+        start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", "-10m");
+        Ran::of(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1")).ok();
+    }
     python_between(&from, &to, "mirror_histories.py", &format!("BothSites.test_{kind}"));
 }
 
 #[test]
 fn no_edit_at_either_site_is_undone_without_versioning() {
-    edit_both_sites("plain", "+10m");
+    edit_both_sites("plain", Some(0));
 }
 
 #[test]
 fn no_edit_at_either_site_is_undone_if_only_the_copy_has_versioning() {
-    edit_both_sites("plain_to_versioned", "+0");
+    edit_both_sites("plain_to_versioned", None);
 }
 
 #[test]
 fn no_edit_at_either_site_is_undone_with_versioning() {
-    edit_both_sites("versioned", "-10m");
+    edit_both_sites("versioned", Some(1));
 }
 
 random_histories!(plain, plain_to_versioned, plain_to_locked, versioned, suspended, locked);
