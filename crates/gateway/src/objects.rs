@@ -160,11 +160,13 @@ async fn look_up(
     };
     let (version, is_null) =
         (found.object.version(), found.object.version_name() == VersionName::Null);
+    // As it is asked for by its ID, it no longer says that it was undeleted.
+    let lineage = Some(Lineage::of_object(&found.object, &found.attributes.tags));
     let found = found.as_asked(&GetVersion(name.clone(), Some(VersionName::Id(version))));
     Ok(Some(KeyVersion {
         version,
         is_null,
-        lineage: Some(Lineage::of_object(&found.object, &found.attributes.tags)),
+        lineage,
         object: Some(details(gateway, name.key.clone(), found).await?),
     }))
 }

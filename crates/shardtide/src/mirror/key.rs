@@ -283,12 +283,20 @@ impl KeyRun<'_> {
         let verdict;
         (verdict, self.is_edited_at_copy) =
             evidence.verdict(key, (original, copy), steps, now.into()).await?;
-        match verdict {
+        let (refused, versions) = match verdict {
             Verdict::Safe => return Ok(true),
-            Verdict::Skip(versions) => self.refusals.skipped.extend(versions),
-            Verdict::Keep(versions) => self.refusals.kept.extend(versions),
+            Verdict::Skip(versions) => (&mut self.refusals.skipped, versions),
+            Verdict::Keep(versions) => (&mut self.refusals.kept, versions),
             Verdict::Conflict(conflict) => bail!(Stuck(conflict.into())),
-        }
+        };
+        // The next plan would be the same, as for a delete marker that came from the copy.
+        ensure!(
+            !versions.is_subset(refused),
+            Stuck(anyhow!(
+                "it can't be copied without undoing an edit at the copy; --overwrite does so"
+            ))
+        );
+        refused.extend(versions);
         Ok(false)
     }
 

@@ -144,12 +144,15 @@ impl Planner<'_> {
         let (ours, theirs) = original.object.as_ref().zip(twin.object.as_ref())?;
         let (new, old) =
             (Value::of(original, self.clusters.copy), Value::of(twin, self.clusters.original));
-        let may_tell =
-            |new, old| !self.refusals.provenance && new != Writer::Peer && old != Writer::Peer;
-        let adopts = may_tell(new.writer, old.writer)
+        let may_tell = |new| !self.refusals.provenance && new != Writer::Peer;
+        // An undelete makes a new version with an old date, which a copy of the old one doesn't stand for.
+        let is_same = |it: &KeyVersion| {
+            self.is_copy_of(twin, it) && old.stands_for(&Value::of(it, self.clusters.copy))
+        };
+        let adopts = may_tell(new.writer)
             && all.last().is_some_and(|it| it.version == original.version)
-            && !all.iter().any(|it| self.is_copy_of(twin, it));
-        let adopts_tags = may_tell(new.tags.writer, old.tags.writer)
+            && !all.iter().any(is_same);
+        let adopts_tags = may_tell(new.tags.writer)
             && old.tags.writer == Writer::Other
             && old.tags.id != new.tags.id;
         (adopts || adopts_tags || ours.attributes.tags != theirs.attributes.tags)
