@@ -137,7 +137,7 @@ impl ConflictRetries {
             came,
             was_slow: of_origin(|origin| Some(origin.was_slow.load(Relaxed))) == Some(true),
             is_since_given: given.is_some(),
-            must_be_last: of_origin(|origin| Some(origin.removes_rivals)) == Some(true),
+            must_be_last: of_origin(|origin| Some(origin.must_be_last.load(Relaxed))) == Some(true),
             ..Order::since(since)
         }
     }
@@ -301,6 +301,7 @@ impl Client {
     pub async fn doubt_id(&self) -> Result<()> {
         match of_origin(|origin| origin.attempt.filter(|it| it.number > 1)) {
             Some(attempt) if self.has_version(ClusterVersion::V14)? => {
+                of_origin(|origin| Some(origin.must_be_last.swap(true, Relaxed)));
                 self.call_with_retries(&DoubtId { token: requester().token, attempt }).await
             }
             _ => Ok(()),

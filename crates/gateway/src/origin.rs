@@ -80,7 +80,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
         came_by: client.latest_ledger_time().into(),
         was_slow: false.into(),
-        removes_rivals: agent(headers).starts_with("rclone/"),
+        must_be_last: agent(headers).starts_with("rclone/").into(),
     });
     let (client, context) = (client.clone(), context.clone());
     request.map(|body| {

@@ -56,7 +56,8 @@ impl Archive {
                 fail!(
                     InvalidRequest,
                     "{key:?} is an object, which this rclone may take for an empty folder; \
-                     run it again, or use rclone 1.{SOUND_MINOR_VERSION} or later"
+                     run it again, or use rclone 1.{SOUND_MINOR_VERSION} or later. To begin a folder \
+                     of this name, first put one file in it with another client"
                 );
             }
         }

@@ -64,8 +64,9 @@ pub struct Origin {
     pub came_by: Mutex<Option<std::time::Duration>>,
     /// See [`protocol::catalog::Order::was_slow`].
     pub was_slow: std::sync::atomic::AtomicBool,
-    /// Its client looks at the key after an upload, and deletes the object unless that is its own.
-    pub removes_rivals: bool,
+    /// It may not be placed before a later upload. Its client looks at the key afterwards, and deletes the
+    /// object unless that is its own. Or the beginning that it inherits may be another call's.
+    pub must_be_last: std::sync::atomic::AtomicBool,
 }
 
 #[derive(Clone, Copy)]

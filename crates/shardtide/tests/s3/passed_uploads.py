@@ -135,6 +135,14 @@ class Refused(unittest.TestCase):
         time.sleep(1.5)
         self.assertEqual((finish().status, read(key.path)), (400, "the masters"))
 
+    def test_a_retry_whose_id_may_be_that_of_an_older_call(self):
+        key, call, agent = Key(make_bucket()), uuid.uuid4().hex, {"user-agent": "aws-sdk-cpp/1.11.400"}
+        stalled_put(key, b"the old job", numbered(call, 1) | agent)
+        time.sleep(2.5)
+        must(key.put("the masters"))
+        finish = stalled_put(key, b"the new job", numbered(call, 2) | agent)
+        self.assertEqual((finish().status, read(key.path)), (400, "the masters"))
+
     def test_the_retry_of_a_copy(self):
         key, call = Key(make_bucket()), uuid.uuid4().hex
         self.assertEqual(key.copy("1")(None, numbered(call, 1) | {"shardtide-since": "long ago"}).status, 503)
