@@ -37,6 +37,7 @@ impl Client {
             let mut plan = ReadPlan::new(layout, wanted, self.hedging.after(), Instant::now());
             plan.allow_decode();
             plan.distrust(&distrusted);
+            let asks_its_holders = Arc::ptr_eq(&fleet, &then);
             let why = match Gather::new(self, &fleet, &stored, false)
                 .run(&mut plan, Default::default())
                 .await
@@ -51,13 +52,14 @@ impl Client {
                 Err(why) => {
                     distrusted.clear();
                     // A node that has started again may have another address.
-                    fleet =
-                        if Arc::ptr_eq(&fleet, &then) { self.view()?.fleet } else { then.clone() };
+                    fleet = if asks_its_holders { self.view()?.fleet } else { then.clone() };
                     sleep(PAUSE).await;
                     why
                 }
             };
-            if began.elapsed() > TRY_FOR {
+            // No restart brings back what its holders say that they lack.
+            let left = then.code.shards() - plan.denied.len();
+            if began.elapsed() > TRY_FOR || asks_its_holders && left < layout.primaries_needed() {
                 let why = format!("some of the upload was lost before it was certified: {why}");
                 return Err(Error::unavailable(Cause::Nodes, why));
             }

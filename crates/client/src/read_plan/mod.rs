@@ -64,6 +64,8 @@ pub struct DegradedRead {
 
 /// How far one attempt to read some rows has come.
 pub struct ReadPlan {
+    /// The slivers whose holders have answered that they lack them.
+    pub denied: BTreeSet<SliverIndex>,
     layout: Layout,
     wanted: BTreeSet<SliverIndex>,
     hedge_after: Duration,
@@ -100,6 +102,7 @@ impl ReadPlan {
         now: Instant,
     ) -> ReadPlan {
         ReadPlan {
+            denied: BTreeSet::new(),
             // For a small read decoding is a hundred times the work, and would feed an overload.
             may_decode: 2 * wanted.len() >= layout.primaries_needed(),
             rows: vec![Row::default(); layout.code().shards()],

@@ -25,7 +25,8 @@ pub fn check(run: &Run, max_stall: f64, verdict: &mut Verdict) {
             verdict.expect(Promise::BoundedStalls, stall <= max_stall && !gave_up, || {
                 let (how, tries) = (if gave_up { "gave up" } else { "ended" }, op.attempts.len());
                 let Operation { request, due, .. } = op;
-                format!("{request:?}, due at {due:.3}, {how} after {stall:.1} s and {tries} tries")
+                let last = Vec::from_iter(calls(op).skip(tries.saturating_sub(5)).map(|it| it.describe()));
+                format!("{request:?}, due at {due:.3}, {how} after {stall:.1} s and {tries} tries: {last:#?}")
             });
         }
         for call in calls(op).filter(|call| call.lies_in(&gentle)) {
