@@ -11,7 +11,7 @@ With the last backup, the old secret and a recovery key, the rebuild is refused:
 A node writes the key in its memo only at its next heartbeat after the rollback check has passed (node/src/follow.rs), and no edit waits for that. If the coordinator is lost first, the memos never get it.
 By reading, the steps for a lost join secret have the same window.
 
-**Fix.** A rebuild believes the rows that a data key decrypts, whoever has signed their page. No node has such a key, or can wrap one for a secret, and it is on the nodes before its first use. The page's bounds still need the signature.
+**Fix.** A rebuild believes the rows that the newest data key decrypts, whoever has signed their page. The first fix took any data key, and a second reading saw that a recovery key which has been ended opens the older ones. No test covers that narrowing. No node has such a key, or can wrap one for a secret, and it is on the nodes before its first use. The page's bounds still need the signature.
 
 Two other fixes were weighed. A node could add a page's key to its memo, but in a large fleet only 2f + 1 shards get the page, which is far under the third of the nodes that a rebuild asks for. A coordinator could sign with its older secret, but it has none after a secret is lost.
 

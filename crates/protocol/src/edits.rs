@@ -589,8 +589,8 @@ impl RowPage {
         message
     }
 
-    pub fn is_encrypted(&self) -> bool {
-        self.encryption.is_some()
+    pub fn data_key(&self) -> Option<crate::keys::KeyId> {
+        self.encryption.as_ref().map(|it| it.key)
     }
 
     /// Each is a [`Row`]. The page is not at fault for a missing key, if it [is signed](RowPage::is_signed).

@@ -336,12 +336,12 @@ impl Record {
         // A rebuild's own may follow rows that it only couldn't verify.
         let first = rows.first().filter(|(row, _)| !row.begins_anew).map(|it| it.0.id);
         rows.retain(|(row, _)| !self.rows.contains_key(&row.id) && !self.dead.has_noted(row.id));
-        // No node has a data key, so rows that one decrypts are genuine, even if the key that signed them
-        // was too new for any memo. Only the signature covers the page's bounds.
+        // Neither a node nor an ended recovery key has the newest data key. So its rows are genuine, even if
+        // their signer was too new for any memo. Only the signature covers the page's bounds.
         if rows.is_empty() || page.is_signed(self.cluster, &self.trusted) {
             self.firsts.extend(first.filter(|_| page.after == RowId::default()));
             self.histories.add_page(page.rebuilt, page.after, page.through, ids);
-        } else if !page.is_encrypted() {
+        } else if !page.data_key().is_some_and(|it| keys.is_newest(it)) {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));
             return Ok(vec![]);
         }

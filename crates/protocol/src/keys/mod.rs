@@ -131,6 +131,11 @@ impl DataKeys {
         self.0.contains_key(&id)
     }
 
+    /// Whether no other has a higher rank.
+    pub fn is_newest(&self, id: KeyId) -> bool {
+        self.get(id).is_ok_and(|key| self.iter().all(|it| it.rank <= key.rank))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &DataKey> {
         self.0.values().map(Arc::as_ref)
     }
