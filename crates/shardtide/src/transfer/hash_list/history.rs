@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use super::{
@@ -49,6 +49,10 @@ impl Delivery {
                 delivery.files.entry(below.join(name)).or_default().extend(hashes);
             }
             delivery.ignored.insert(below.into(), matcher(&history.ignored)?);
+        }
+        if let Some((name, _)) = delivery.files.iter().find(|it| it.1.is_empty()) {
+            let name = printable(name.display());
+            bail!("{}: {name} has no xxHash of 64 or 128 bits, MD5 or SHA-1", cant_use(given));
         }
         ensure!(!delivery.files.is_empty(), "{}: it lists no file", cant_use(given));
         Ok(delivery)

@@ -72,6 +72,11 @@ async fn the_hash_of_a_check_that_failed_vouches_for_nothing() {
     assert_eq!(verdict("failed", "abd").await, None);
     assert_eq!(verdict("verified", "abc").await, Some(Listing::Verified));
     assert_eq!(verdict("original", "abd").await, None);
+
+    let lone = tempfile::tempdir().unwrap();
+    write(&lone.path().join("clip"), "abc");
+    let list = seal(lone.path(), &entry("clip", "abc", "failed", ""));
+    assert_eq!(judge(&list, lone.path()).await.unwrap().0["clip"], None);
 }
 
 #[tokio::test]
@@ -85,6 +90,20 @@ async fn a_history_with_a_gap_or_another_deliverys_list_is_refused() {
     fs::remove_file(&lists[0]).unwrap();
     let why = judge(&lists[1], card.path()).await.unwrap_err();
     assert!(format!("{why:#}").contains("lacks generation 1"), "{why:#}");
+}
+
+#[tokio::test]
+async fn a_file_needs_a_known_hash_in_some_generation() {
+    let card = tempfile::tempdir().unwrap();
+    let (card, known) = (card.path(), entry("clip", "abc", "original", ""));
+    write(&card.join("clip"), "abc");
+    let why = judge(&seal(card, &known.replace("md5", "c4")), card).await.unwrap_err();
+    assert!(why.to_string().contains("clip has no xxHash"), "{why}");
+    assert_eq!(judge(&seal(card, &known), card).await.unwrap().0["clip"], Some(Listing::Verified));
+    let failed = entry("clip", "abd", "failed", "").replace("md5", "c4");
+    assert_eq!(judge(&seal(card, &failed), card).await.unwrap().0["clip"], Some(Listing::Verified));
+    write(&card.join("clip"), "abd");
+    assert_eq!(judge(card, card).await.unwrap().0["clip"], None);
 }
 
 /// Each generation adds or renames a file, or begins to ignore the logs, and repeats only some others.

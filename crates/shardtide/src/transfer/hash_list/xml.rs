@@ -7,7 +7,6 @@ use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use quick_xml::{Reader, escape::unescape, events::Event};
 
 use super::hashers::Hasher;
-use crate::output::printable;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Hash {
@@ -22,6 +21,7 @@ pub struct Hash {
 pub struct ListedFile {
     pub name: String,
     pub renamed_from: Option<String>,
+    /// Of the kinds that can be checked.
     pub hashes: Vec<Hash>,
 }
 
@@ -82,11 +82,6 @@ pub fn parse(xml: &[u8], root: &str) -> Result<Parsed> {
                     }
                     ("hash", _) => {
                         ensure!(!file.name.is_empty(), "an entry names no file");
-                        ensure!(
-                            !file.hashes.is_empty(),
-                            "{} has no xxHash of 64 or 128 bits, MD5 or SHA-1",
-                            printable(&file.name)
-                        );
                         all.files.push(std::mem::take(&mut file));
                     }
                     (name, None) => is_whole = name == root,
@@ -121,7 +116,7 @@ mod tests {
             assert_eq!(files(xml).unwrap(), [file]);
         }
         for wrong in
-            [&first.replace("md5", "c4"), &first.replace("</hashlist>", ""), "<other/>", ""]
+            [&first.replace("file", "name"), &first.replace("</hashlist>", ""), "<other/>", ""]
         {
             assert!(files(wrong).is_err(), "{wrong}");
         }
