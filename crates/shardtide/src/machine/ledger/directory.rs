@@ -100,6 +100,12 @@ impl Directory<'_> {
             self.rename(&path, &aside)?;
             log!("ledger: this copy isn't whole, so it is now {}", aside.display());
         }
+        // Patroni would do so too, but only once etcd has a quorum. A new ledger may be founded before that.
+        let replaced = path.with_extension("replaced");
+        if !has_files(&path) && has_files(&replaced) {
+            self.rename(&replaced, &path)?;
+            log!("ledger: no new copy was made, so the old one is back");
+        }
         Ok(())
     }
 

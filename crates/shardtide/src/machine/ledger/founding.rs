@@ -32,9 +32,12 @@ pub struct Contents {
 
 impl Contents {
     pub fn of(data: &Path) -> Contents {
+        let replaced = format!("{POSTGRES}.replaced");
         // What can't be read is not known to be absent.
-        let has = |folder, file| data.join(folder).join(file).try_exists().unwrap_or(true);
+        let has = |folder: &str, file| data.join(folder).join(file).try_exists().unwrap_or(true);
         let database = match (has(POSTGRES, "PG_VERSION"), has(POSTGRES, "standby.signal")) {
+            // It was being copied anew, and has the old copy aside.
+            (false, _) if has(&replaced, "PG_VERSION") => Database::Standby,
             (false, _) => Database::None,
             (true, true) => Database::Standby,
             (true, false) => Database::Primary,
@@ -89,6 +92,17 @@ pub fn founder<'a>(servers: &[(&'a str, Contents)]) -> Result<&'a str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_ledger_is_founded_beside_a_copy_that_is_set_aside() {
+        let data = tempfile::tempdir().unwrap();
+        let (empty, aside) =
+            (Contents::of(data.path()), data.path().join("patroni/postgres.replaced"));
+        std::fs::create_dir_all(&aside).unwrap();
+        std::fs::write(aside.join("PG_VERSION"), "15").unwrap();
+        let why = founder(&[("a", empty), ("b", Contents::of(data.path()))]).unwrap_err();
+        assert!(why.to_string().contains("only standbys (b)"), "{why}");
+    }
 
     #[test]
     fn no_empty_server_or_standby_founds_over_a_ledger() {
