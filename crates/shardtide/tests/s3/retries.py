@@ -2,8 +2,10 @@
 
 They reach two gateways through a balancer which, like HAProxy, doesn't pass on that a client has gone.
 The first gateway, whose pid is the argument, is paused, then cut off, and then loses its answers.
+A call may be refused only for the other writer's that it overlaps, if either is a copy. It must then have no effect.
 """
 
+import collections
 import itertools
 import os
 import random
@@ -21,6 +23,7 @@ from rig import S3, client
 
 KEYS, FAULT_LASTS = 8, 4
 requests_pass, answers_pass, over = threading.Event(), threading.Event(), threading.Event()
+saves, refusals = collections.defaultdict(list), collections.defaultdict(list)
 listener = socket.create_server(("127.0.0.1", 0))
 random.seed(os.environ.get("SHARDTIDE_TEST_SEED"))
 
@@ -64,7 +67,7 @@ def connect():
 
 
 def edit(s3, key, name):
-    """Gives its calls, each as (began, ended, whether it wrote, the value)."""
+    """Gives its calls, each as (began, ended, whether it wrote, the value). `saves` and `refusals` get (began, ended, kind)."""
     calls, at = [], {"Bucket": "reels", "Key": key}
 
     def call(is_write, work):
@@ -78,8 +81,8 @@ def edit(s3, key, name):
         except direct.exceptions.NoSuchKey:
             return None
 
-    def write(value):
-        match random.choice(["put", "copy", "delete"]):
+    def write(kind, value):
+        match kind:
             case "put":
                 s3.put_object(**at, Body=value)
             case "copy":
@@ -94,7 +97,15 @@ def edit(s3, key, name):
             return calls
         value = f"{key}-{name}-{turn}".encode()
         direct.put_object(Bucket="reels", Key=value.decode(), Body=value)
-        call(True, lambda: write(value))
+        kind, began = random.choice(["put", "copy", "delete"]), time.monotonic()
+        try:
+            call(True, lambda: write(kind, value))
+            saves[key, name] += [(began, time.monotonic(), kind)] * (kind != "delete")
+        except s3.exceptions.ClientError as error:
+            meta = error.response["ResponseMetadata"]
+            assert meta["HTTPStatusCode"] == 400 and (kind == "put" or meta["RetryAttempts"] > 0), error
+            assert kind != "delete" and "from an upload that began later" in str(error), error
+            refusals[key, name].append((began, time.monotonic(), kind))
         for _ in range(3):
             call(False, read)
             time.sleep(0.1)
@@ -140,3 +151,7 @@ with ThreadPoolExecutor(len(jobs)) as pool:
     histories = [editor.result() for editor in editors]
 for pair in zip(histories[::2], histories[1::2]):
     assert is_linearizable(*pair), sorted(pair[0] + pair[1])
+for (key, name), own in refusals.items():
+    for began, ended, kind in own:
+        rivals = saves[key, "b" if name == "a" else "a"]
+        assert any(its_start < ended and began < its_end and "copy" in (kind, its) for its_start, its_end, its in rivals), (began, ended, kind, rivals)

@@ -301,8 +301,8 @@ class Tries(Case):
         return Signed(method, f"/{self.bucket}/a", sha256(body), headers, ahead(seconds), key).send(body)[0]
 
     def retried(self, *request, **more):
-        """A slow clock is asked to try again if another has just edited the key. On a busy machine that may recur."""
-        statuses = (self.signed(*request, **more) for _ in range(5))
+        """A slow clock is asked to try again if another has just edited the key. An SDK gives up after three tries."""
+        statuses = (self.signed(*request, **more) for _ in range(3))
         return next((it for it in statuses if it != 503), 503)
 
     def test_a_call_that_was_never_answered_replaces_no_later_master(self):

@@ -103,7 +103,7 @@ def check_all(saved):
     # Clusters from before 0.2.0 have none of these.
     if "events" in saved:
         # A field that is newer than the cluster must be null.
-        events = [{"holder": None, "is_copy": False} | it for it in saved["events"]]
+        events = [{"holder": None, "is_copy": False, "mirror": None, "displaced": None} | it for it in saved["events"]]
         assert (now := cluster.events()[: len(events)]) == events, (now, events)
         since = {"longest_lock_seconds": None, "groups": [], "permits": [], "subject": None, "is_shut_out": False}
         since |= {"networks": [], "no_links": False}

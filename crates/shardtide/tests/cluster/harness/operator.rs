@@ -86,9 +86,12 @@ impl Cluster {
     #[track_caller]
     pub fn replace(&self, leaving: &[String]) -> Vec<String> {
         let incoming = self.add(leaving.len());
-        let retire = format!("retire {}", leaving.join(" "));
+        let retire = format!("retire --json {}", leaving.join(" "));
         // Beyond 2f too few nodes can store it, and so it says that.
-        let is_final = |ran: &Ran| ran.code != 75 || ran.stderr.contains("has taken effect");
+        let is_final = |ran: &Ran| {
+            ran.code != 75
+                || ran.stderr.contains("has taken effect") && self.status().margin_shards < 0
+        };
         let ran = wait_for(&retire, || Some(self.run(&retire)).filter(is_final));
         assert!([0, 75].contains(&ran.code), "{}", ran.stderr);
         incoming

@@ -35,8 +35,8 @@ enum Release {
 impl Release {
     fn version(self) -> ClusterVersion {
         let is_older = env::var_os("SHARDTIDE_TEST_PROGRAM").is_some();
-        let this = if is_older { ClusterVersion::oldest() } else { ClusterVersion::newest() };
-        ClusterVersion(this.0 + u16::from(self == Release::Next))
+        let this = ClusterVersion::newest().0 - u16::from(is_older);
+        ClusterVersion(this + u16::from(self == Release::Next))
     }
 
     fn run(self, cluster: &Cluster, args: &str) -> Ran {
