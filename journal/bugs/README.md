@@ -46,6 +46,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keel-2](keel-2.md) | open | `put` gives up, and never sends again the parts that are on too few shards | `scripts/repros keel-2` | |
 | [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
 | [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
+| [bosun-2](bosun-2.md) | open | With no room for two copies, two sound ledger machines save nothing | `scripts/repros bosun-2` | a fix gives up a stale copy |
+| [sluice-1](sluice-1.md) | open | One unconfirmed edit on a restored backup takes a scan | `scripts/repros sluice-1` | |
+| [tiller-2](tiller-2.md) | open | An old rclone can't begin a folder beside a `.bin` object of its name | `scripts/repros tiller-2` | a fix could lose a copy that `crypt` has made |
 | [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
 | [r3-porter-1](r3-porter-1.md) | open | A vendor can't deliver a folder that has identical large files | `scripts/repros r3-porter-1` | |
 | [r3-porter-2](r3-porter-2.md) | open | A vendor's rerun sends every saved file again, and fails for one with a new date | `scripts/repros r3-porter-2` | |
@@ -77,6 +80,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [r3-page-6](r3-page-6.md) | open, with no test | On the editors' page, Search below and the ZIP ignore the view | | |
 | [r3-page-7](r3-page-7.md), r3-page-8 | open, with no test | The editors' page has unclear refusals, a narrow breadcrumb and double downloads | | |
 | | | **Fixed: lost or denied data** | | |
+| [bosun-1](bosun-1.md) | fixed | The steps for two lost machines deleted a last copy of the ledger that was set aside | `no_ledger_is_founded_beside_a_copy_that_is_set_aside` | none |
+| [tiller-1](tiller-1.md) | fixed | A forked job's put was confirmed, and placed under an older value | `test_a_retry_whose_id_may_be_that_of_an_older_call` | such a retry gets 400 |
 | [steward-1](steward-1.md) | fixed | An edit just after the join secret changed was lost with the ledger's machine | `scripts/repros steward-1` | none |
 | [crypt-3](crypt-3.md), crypt-4, crypt-7 | fixed | A recovery key that was printed opened nothing, and left no event | `a_command_for_the_keys_leaves_one_event_and_outlasts_the_ledger` | the commands must reach the nodes |
 | [key-files](key-files.md) | fixed | A node wrote over files of keys that it couldn't read, and drained its reserve | `files_that_make_no_sense_for_a_moment_lose_no_key_to_an_older_ring` | two small files stay |
@@ -434,6 +439,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [doomed-reread](doomed-reread.md) | fixed | An upload whose slivers had gone took 5 s more to fail | `the_first_hundred_seeds_keep_every_promise` | none |
 | [keel-1](keel-1.md) | fixed | A slow upload gets 503 once a change has replaced the dead nodes | `scripts/repros keel-1` | |
 | [keel-4](keel-4.md) | fixed | A detour is dealt to new nodes in the racks that are away | `scripts/repros keel-4` | |
 | [keel-5](keel-5.md) | fixed | An empty detour stops all repair, and fails `/readyz/reads` | `scripts/repros keel-5` | |
@@ -618,6 +624,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [admin-5](admin-5.md) | fixed | After a power cut `scripts/fleet`'s ledger took another process for its server | `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place` | none |
 | [admin-6](admin-6.md) | fixed | A ledger machine whose clock was ahead kept certificates that nobody took | `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place` | none |
 | | | **Fixed: the command line and S3** | | |
+| [tiller-3](tiller-3.md) | fixed | `put --mhl` refused a card whose first list had only C4 hashes | `a_file_needs_a_known_hash_in_some_generation` | none |
 | [s3-1](s3-1.md), life-8 | fixed | A completion that failed after 2 s was a 200, which SDKs took for saved | `a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503` | a late error is a broken connection |
 | [clients-3](clients-3.md) | fixed | Behind nginx, a gateway that died in a long completion gave a clean 200 | `a_completion_that_fails_after_its_early_200_ends_short_of_its_length` | none |
 | [outside-3](outside-3.md) | fixed | `put a b` exited with 0 though `a` grew while `b` was being saved | `put_and_get_believe_neither_dates_nor_their_temporary_files` | none |
