@@ -208,6 +208,7 @@ A section headed "… in release 0.2" or "… in release 0.3" has the rare cases
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [reliable-ci](reliable-ci.md): a plan that goes by CPU pressure, and the causes of the tests that failed by chance.
+- [changed-tests](changed-tests.md): the tests that the first fixes after 0.3.0 have left weaker.
 - [tidying-0.2](tidying-0.2.md): the circle of imports in healing, new names, and what was and was not needless.
 - [ci](ci.md): where the tests' time goes, which run together, and what the build compiles many times. **Superseded** by [reliable-ci](reliable-ci.md).
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code. **Superseded** by [test-kit](test-kit.md).

@@ -61,6 +61,7 @@ Its first 120 histories found two mistakes in the first build:
 
 ## Left
 
+- With versioning at the copy, [11 of 680 further histories](bugs/mirror-leftovers.md) still go wrong.
 - An event from before version 14 names only bytes, so it is still compared with a version's date. An editor's save of the same bytes passes for the original's, if the original replaced those afterwards and before its upgrade.
 - Any writer can send the header, and so give a version up to the mirror. It could as well delete that version.
 - A setting that was removed before version 14 looks like one that was never made, so the way back can bring it back once.

@@ -47,6 +47,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keel-3](keel-3.md) | open | No gateway is ready for `dead-after`, though a detour would take uploads | `scripts/repros keel-3` | |
 | [steward-4](steward-4.md) | open | After a catch-up, a former gateway's reads are gone with no `GAP` | `scripts/repros steward-4` | |
 | [bosun-2](bosun-2.md) | open | With no room for two copies, two sound ledger machines save nothing | `scripts/repros bosun-2` | a fix gives up a stale copy |
+| [mirror-leftovers](mirror-leftovers.md) | open | With versioning at the copy, the mirror still undoes some edits | `scripts/repros mirror-leftovers` | |
 | [sluice-1](sluice-1.md) | open | One unconfirmed edit on a restored backup takes a scan | `scripts/repros sluice-1` | |
 | [tiller-2](tiller-2.md) | open | An old rclone can't begin a folder beside a `.bin` object of its name | `scripts/repros tiller-2` | a fix could lose a copy that `crypt` has made |
 | [steward-5](steward-5.md) | open | The manual's `pg_restore` deadlocks with the coordinators | `scripts/repros steward-5` | |
